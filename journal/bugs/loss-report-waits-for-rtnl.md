@@ -5,12 +5,17 @@ stayed ready for 4.86 and 3.71 s, against 1.24 and 1.10 s without the deletion.
 
 **Cause.** `LinkMonitor::update_report` dumps the links and calls ethtool before each sample. Both wait for the lock, and `/status` serves the last report meanwhile.
 
-**Open (F11).** Nothing was built: while the lock is held, the filter cannot tell a loss from a driver that rebuilds its rings.
+**Fix (F11).** A second thread takes over the sampling once the first has not read the links for 500 ms. It needs no lock: the host's tap,
+the program's counters and /proc/net/dev. It cannot see the carrier, so it cannot tell a loss from a driver that rebuilds its rings, and for that
+reason the bug first stayed open. It need not: a rebuild loses one burst, and this thread reports only a loss in each of four intervals in a row.
+A loss of a whole second is one, whatever its cause.
 
 | Option | Why not (on paper) |
 |---|---|
 | Be unready while the report is old | That [ejected healthy filters](../audit.md) before. |
-| Sample the host's tap in another thread | A driver holds the lock while it rebuilds its rings, and frames then bypass the program. Only the links' carrier counts tell that from a loss. |
-| Read the counts from /proc/net/dev in that thread | It needs the same distinction, and the XDP failure counts of most drivers still need ethtool. |
+| Always sample without the lock | Every report would take 1 s instead of 0.5 s, and a single lost burst would never be reported. |
+| Read the carrier count from sysfs | It shows the namespace that mounted it, which need not be the daemon's. |
+
+Still delayed: a change of the link's settings, which only the lock's holder can make, and the failure counts that drivers such as mlx5 give only to ethtool.
 
 **Test.** `test_loss_is_reported_although_another_process_holds_the_rtnl_lock` in tests/linux/test_xdp_interface.py pauses the thread instead of holding the lock.

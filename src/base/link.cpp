@@ -5,7 +5,9 @@
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <fstream>
 
 #include "base/netlink.hpp"
 
@@ -86,6 +88,17 @@ Link read_link(uint32_t index) {
           [&](const nlmsghdr& message) { link = parse_link(message); },
           [](nlmsghdr& message) { message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
   return link;
+}
+
+void read_transmit_counts(Link& link) {
+  constexpr size_t kPacketsColumn = 9;  // followed by the errors and the drops
+  std::ifstream table("/proc/thread-self/net/dev");
+  for (std::string word; table >> word && word != link.name + ":";) continue;
+  std::array<uint64_t, kPacketsColumn + 3> columns{};
+  for (uint64_t& column : columns) table >> column;
+  if (!table) return;
+  link.transmitted_count = columns[kPacketsColumn];
+  link.transmit_failure_count = columns[kPacketsColumn + 1] + columns[kPacketsColumn + 2];
 }
 
 }  // namespace syntick

@@ -35,5 +35,7 @@ struct Link : Interface {
 // Both throw std::system_error.
 std::vector<Link> read_links();
 Link read_link(uint32_t index);
+// Updates the two transmit counts. Unlike netlink, this does not wait for the kernel's RTNL lock.
+void read_transmit_counts(Link& link);
 
 }  // namespace syntick

@@ -97,6 +97,11 @@ class WatchService {
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_.reset_nodes();
     watch_.set_has_router_state(routes_.emplace(inventory, true).has_router_state());
+    try {
+      watch_.set_recorded_routes(routes_->read_record());
+    } catch (const std::runtime_error& error) {
+      log_warning("ignoring the record of the routes: {}", error.what());
+    }
     if (!routes_->has_router_state())
       log_warning(
           "an ejected filter will stay out until `syntick insert`; to have it restored, set eject_command, "

@@ -6,6 +6,7 @@ namespace syntick {
 namespace {
 
 constexpr size_t kWindowSampleCount = 6;
+constexpr size_t kLastingSampleCount = 5;
 constexpr uint64_t kMinLostCount = 2;
 constexpr uint64_t kFloodFrameCount = 250'000;  // per window, so 200,000 per second
 
@@ -41,6 +42,18 @@ bool is_significant(const FrameLoss& loss) {
 
 }  // namespace
 
+bool LossDetector::is_loss_confirmed() const {
+  // Frames that are still in a transmit ring look lost, but not in two samples.
+  if (std::ranges::all_of(samples_, &FrameCounts::is_link_known))
+    return is_significant(measure_loss(samples_.front(), samples_[samples_.size() - 2]));
+  // A loss in every interval of a second is one, whatever the driver does.
+  if (samples_.size() < kLastingSampleCount) return false;
+  for (size_t index = samples_.size() - kLastingSampleCount; index + 1 < samples_.size(); ++index) {
+    if (!is_significant(measure_loss(samples_[index], samples_[index + 1]))) return false;
+  }
+  return true;
+}
+
 void LossDetector::add_sample(int64_t monotonic_ms, const FrameCounts& counts) {
   // Drivers reset their counters when they rebuild their rings.
   if (!samples_.empty() && (counts.transmitted < samples_.back().transmitted ||
@@ -50,9 +63,8 @@ void LossDetector::add_sample(int64_t monotonic_ms, const FrameCounts& counts) {
   if (samples_.size() > kWindowSampleCount) samples_.pop_front();
   if (samples_.size() < 2) return;
 
-  // Frames that are still in a transmit ring look lost, but not in two samples.
   const FrameLoss loss = measure_loss(samples_.front(), samples_.back());
-  if (is_significant(loss) && is_significant(measure_loss(samples_.front(), samples_[samples_.size() - 2]))) {
+  if (is_significant(loss) && is_loss_confirmed()) {
     loss_ = loss;
     loss_time_ms_ = monotonic_ms;
   } else if (is_mostly_returned(loss) || monotonic_ms - loss_time_ms_ >= kLossHoldTimeMs) {

@@ -18,6 +18,8 @@ struct FrameCounts {
   std::optional<uint64_t> transmitted;  // absent if a driver leaves XDP frames out of this count
   uint64_t transmit_failures = 0;
   uint64_t unhandled = 0;  // frames for a service that the program passed to the host's kernel
+  // False while the links cannot be read. A driver may then be rebuilding its rings, which loses a burst.
+  bool is_link_known = true;
 };
 
 struct FrameLoss {
@@ -39,6 +41,8 @@ class LossDetector {
   const std::optional<FrameLoss>& get_loss() const { return loss_; }
 
  private:
+  bool is_loss_confirmed() const;
+
   std::deque<FrameCounts> samples_;
   std::optional<FrameLoss> loss_;
   int64_t loss_time_ms_ = 0;

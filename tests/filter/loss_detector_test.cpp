@@ -44,6 +44,14 @@ TEST_F(LossDetectorTest, ReportsOneLostBurst) {
   EXPECT_TRUE(add_samples(1, 0, 0));
 }
 
+TEST_F(LossDetectorTest, ReportsOnlyALastingLossWhileTheLinkIsUnknown) {
+  add_samples(10, 100, 100);
+  counts_.is_link_known = false;
+  EXPECT_FALSE(add_samples(3, 0, 0, 0, 100));
+  EXPECT_FALSE(add_samples(10, 100, 100));
+  EXPECT_TRUE(add_samples(4, 100, 0));
+}
+
 TEST_F(LossDetectorTest, UsesFailuresIfTheDriverDoesNotCountFrames) {
   counts_.transmitted.reset();
   EXPECT_FALSE(add_samples(20, 100, 0));

@@ -83,6 +83,16 @@ TEST(Watch, RestoresAFilterInTimeThatWasRepairedDuringItsEjection) {
   EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
 }
 
+TEST(Watch, RestoresAFilterThatIsAbsentAtTheStartOnlyIfItWasInserted) {
+  for (const RouteState recorded : {RouteState::kInPath, RouteState::kRemoved, RouteState::kUnknown}) {
+    WatchedFleet fleet;
+    fleet.set_routes(RouteState::kAbsent);
+    fleet.watch.set_recorded_routes({{"filter0", recorded}});
+    fleet.run_for(3000);
+    EXPECT_EQ(fleet.routes["filter0"], recorded == RouteState::kInPath ? recorded : RouteState::kAbsent);
+  }
+}
+
 TEST(Watch, EjectsAHarmfulFilterWithAnOutdatedMasterCopy) {
   WatchedFleet fleet(2);
   for (ModelNode& node : fleet.nodes) node.keyring = kOtherKeyring;

@@ -15,7 +15,6 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.known_issues import BrokenPromiseError, check_promise
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -234,15 +233,13 @@ def test_watch_restores_a_rebooted_filter_unless_it_was_removed(tmp_path, tmp_pa
             assert "filter1: is on standby but not in the path" in lab.run_text("status")
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="C11: only a running watch saw the route")
 def test_watch_restores_a_filter_that_rebooted_before_its_start(lab):
     lab.fleet.insert_filter()
     for family in ("-4", "-6"):  # as a reboot does
         lab.fleet.filter.host.namespace.run_command("ip", family, "route", "flush", "table", 100)
     lab.router.wait_for_filter_route(is_expected=False)
-    lab.start_watch()
-    time.sleep(DECISION_TIME_S)
-    check_promise(lab.router.count_filter_routes() > 0, "the filter stays out of the path")
+    lab.start_watch().wait_for_event("restored")
+    assert lab.router.count_filter_routes() > 0
 
 
 def test_withdrawn_unready_servers_do_not_delay_a_restoration(tmp_path, tmp_path_factory):

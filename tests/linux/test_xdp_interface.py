@@ -16,7 +16,7 @@ from scapy.layers.inet import TCP
 from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.threads import pause_thread
 from support.tunnel import make_syn
@@ -167,8 +167,9 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     wait_for_recovery(link, node)
 
 
-@parametrize_trigger("is_due_at_once", BrokenPromiseError, "F11: the sampling thread waits for the RTNL lock")
-def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, is_due_at_once):
+@pytest.mark.parametrize("reason", ["went to this host's kernel", "did not transmit"],
+                         ids=["kernel", "driver"])
+def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, reason):
     """A paused thread stands in for the lock, which is global."""
     def pause_in_ppoll(stack):
         """Elsewhere, the thread may hold the mutex that /status needs."""
@@ -176,16 +177,19 @@ def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, is_
         thread_id = stack.enter_context(pause_thread(node.process.pid, "link-monitor"))
         return pathlib.Path(f"/proc/{thread_id}/syscall").read_text().split()[0] == PPOLL_NUMBER
 
+    def send_and_get_problems():
+        for _ in range(5):
+            link.send_frame(link.make_frame(make_segment(), TOO_MANY_TAGS if "kernel" in reason else b""))
+        return get_problems(node)
+
     node = link.start_filter()
-    frame = link.make_frame(make_segment(), TOO_MANY_TAGS)
     with contextlib.ExitStack() as stack:
         wait_until(lambda: pause_in_ppoll(stack))
-        if is_due_at_once:
-            wait_for_loss_report(link, node, frame)
-        else:
-            require_readiness(link, node, frame)
-        assert link.exchange_packet(make_segment()) == make_segment()
-    assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
+        require_readiness(link, node, link.make_frame(make_segment()))
+        if "transmit" in reason:
+            link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
+            link.router.run_ip(f"link set {ROUTER_INTERFACE} xdpdrv off")
+        wait_until(lambda: reason in send_and_get_problems(), "the loss report")
 
 
 def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):

@@ -67,13 +67,14 @@ LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, F
 void LinkMonitor::run_loop(WorkerContext& context) {
   {
     // The first update may wait seconds for the kernel's RTNL lock, for which `watch` would eject the filter.
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(sampling_mutex_, mutex_);
     report_.topology.interface.program_id = program_.get_id();
     try {
       report_.problems = find_problems(report_.topology);
     } catch (const std::runtime_error& error) {
       report_.problems = {error.what()};
     }
+    link_read_ms_ = get_monotonic_ms();
   }
   while (context.continue_running()) {
     notifications_.discard_notifications();
@@ -87,6 +88,19 @@ void LinkMonitor::run_loop(WorkerContext& context) {
   }
 }
 
+void LinkMonitor::run_lockless_loop(WorkerContext& context) {
+  while (context.continue_running()) {
+    context.wait_for_input(std::span<const int>(),
+                           LossDetector::kSampleIntervalMs * kNanosecondsPerMillisecond);
+    const std::lock_guard lock(sampling_mutex_);
+    if (!link_read_ms_ || get_monotonic_ms() - *link_read_ms_ < 2 * LossDetector::kSampleIntervalMs) continue;
+    const uint64_t returned_before = program_.read_counters().get_returned_count();
+    Topology topology = get_report().topology;
+    std::ranges::for_each(topology.members, read_transmit_counts);
+    add_sample(topology, {.returned_before = returned_before, .transmitted = 0, .is_link_known = false});
+  }
+}
+
 void LinkMonitor::set_services(const ServiceSet& services) {
   const std::lock_guard lock(mutex_);
   services_ = std::make_shared<ServiceSet>(services);
@@ -94,7 +108,9 @@ void LinkMonitor::set_services(const ServiceSet& services) {
 
 LinkMonitor::Report LinkMonitor::get_report() const {
   const std::lock_guard lock(mutex_);
-  return report_;
+  Report report = report_;
+  if (loss_) report.problems.push_back(describe_loss(*loss_, report.topology));
+  return report;
 }
 
 void LinkMonitor::update_report() {
@@ -142,18 +158,31 @@ std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
   if (interface.program_id != program_.get_id())
     problems.push_back(
         fmt::format("the XDP program was detached from {}; restart the filter", interface.name));
-  if (loss_detector_.get_loss()) problems.push_back(describe_loss(*loss_detector_.get_loss(), topology));
   return problems;
 }
 
 void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returned_before) {
-  FrameCounts counts{.returned_before = returned_before, .transmitted = 0};
   decltype(sampled_members_) members;
+  uint64_t xdp_failure_count = 0;
   for (const Member& member : topology.members) {
     members.emplace_back(member.index, member.carrier_change_count);
+    if (!counts_xdp_frames(member)) xdp_failure_count += count_xdp_transmit_failures(member);
+  }
+  const std::lock_guard lock(sampling_mutex_);
+  link_read_ms_ = get_monotonic_ms();
+  xdp_failure_count_ = xdp_failure_count;
+  // Frames bypass the program while a driver rebuilds its rings, which may end after this sample.
+  const bool has_changed = std::exchange(sampled_members_, members) != members;
+  if (std::exchange(has_link_changed_, has_changed) || has_changed) loss_detector_.discard_samples();
+  add_sample(topology, {.returned_before = returned_before, .transmitted = 0});
+}
+
+// Needs `sampling_mutex_`.
+void LinkMonitor::add_sample(const Topology& topology, FrameCounts counts) {
+  counts.transmit_failures = xdp_failure_count_;
+  for (const Member& member : topology.members) {
     counts.transmit_failures += member.transmit_failure_count;
     *counts.transmitted += member.transmitted_count;
-    if (!counts_xdp_frames(member)) counts.transmit_failures += count_xdp_transmit_failures(member);
   }
   if (!std::ranges::all_of(topology.members, counts_xdp_frames)) counts.transmitted.reset();
   std::unique_lock lock(mutex_);
@@ -161,11 +190,9 @@ void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returne
   lock.unlock();
   counts.unhandled = host_tap_.count_service_frames(*services);
   counts.returned_after = program_.read_counters().get_returned_count();
-
-  // Frames bypass the program while a driver rebuilds its rings, which may end after this sample.
-  const bool has_changed = std::exchange(sampled_members_, members) != members;
-  if (std::exchange(has_link_changed_, has_changed) || has_changed) loss_detector_.discard_samples();
   loss_detector_.add_sample(get_monotonic_ms(), counts);
+  lock.lock();
+  loss_ = loss_detector_.get_loss();
 }
 
 }  // namespace syntick

@@ -27,6 +27,8 @@ class LinkMonitor {
 
   // Call once the program is attached.
   void run_loop(WorkerContext& context);
+  // On another thread: keeps sampling while run_loop() waits for the kernel's RTNL lock.
+  void run_lockless_loop(WorkerContext& context);
 
   // Thread-safe.
   void set_services(const ServiceSet& services);
@@ -37,6 +39,7 @@ class LinkMonitor {
   void apply_topology(const Topology& topology);
   std::vector<std::string> find_problems(const Topology& topology);
   void sample_frame_counts(const Topology& topology, uint64_t returned_before);
+  void add_sample(const Topology& topology, FrameCounts counts);
 
   Interface interface_;
   uint32_t server_mtu_;
@@ -45,15 +48,20 @@ class LinkMonitor {
   std::vector<uint32_t> neighbour_link_indexes_;  // for which extend_neighbour_probing() was called
   KeyReader key_reader_;
   NetlinkSocket notifications_;
-  HostTap host_tap_;
-  LossDetector loss_detector_;
   std::vector<std::pair<uint32_t, uint32_t>> sampled_members_;  // each one's index and carrier changes
   bool has_link_changed_ = false;                               // at the last sample
   int64_t next_sample_ms_ = 0;
 
+  std::mutex sampling_mutex_;  // for the following members; taken before `mutex_`
+  HostTap host_tap_;
+  LossDetector loss_detector_;
+  uint64_t xdp_failure_count_ = 0;  // that only ethtool reports
+  std::optional<int64_t> link_read_ms_;
+
   mutable std::mutex mutex_;  // for the following members
   std::shared_ptr<const ServiceSet> services_;
-  Report report_;
+  Report report_;  // without the loss
+  std::optional<FrameLoss> loss_;
 };
 
 }  // namespace syntick

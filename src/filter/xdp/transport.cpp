@@ -82,6 +82,7 @@ class XdpTransport final : public FilterTransport {
       if (is_attachment_deferred && wait_for_lease(context)) attach_program();
       monitor_->run_loop(context);
     });
+    node.add_worker("loss-monitor", [this](WorkerContext& context) { monitor_->run_lockless_loop(context); });
     node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });

@@ -66,7 +66,7 @@ void Routes::remove_filters(Filters filters) const {
 void Routes::eject_filters(Filters filters) const {
   run_shell_command(has_router_state() ? make_command("eject_command", inventory_.eject_command, filters)
                                        : make_command("remove_command", inventory_.remove_command, filters));
-  update_record(filters, RouteState::kRemoved);
+  if (!has_router_state()) update_record(filters, RouteState::kRemoved);
 }
 
 void Routes::restore_filters(Filters filters) const {
@@ -97,7 +97,6 @@ RouteStates Routes::read_record() const {
 
 // A failure must not fail the route change. A filter's traffic corrects a state that is out of date.
 void Routes::update_record(Filters filters, RouteState state) const try {
-  if (has_router_state()) return;
   RouteStates states = read_record();
   for (const InventoryNode& filter : filters) states[filter.name] = state;
   std::string text;

@@ -1,6 +1,7 @@
 // Reads and changes the filters' routes with the inventory's commands. The router keeps each filter's state.
-// For an inventory that has only insert_command and remove_command, the file INVENTORY.routes records the
-// latest commands. A failed write leaves it out of date, so no filter is restored by it.
+// The file INVENTORY.routes records the latest insertion or removal. A failed write leaves it out of date, so
+// it stands in for the router only where the inventory has no route_status_command, and then restores no
+// filter.
 #pragma once
 
 #include "fleet/nodes/inventory.hpp"
@@ -22,6 +23,7 @@ class Routes {
   bool can_eject() const { return has_router_state() || !inventory_.remove_command.empty(); }
 
   RouteStates read_states(Filters filters) const;
+  RouteStates read_record() const;
   void insert_filters(Filters filters) const;
   void remove_filters(Filters filters) const;
   // Neither changes a removed filter's state, whichever command runs first. Without the router's state, an
@@ -32,7 +34,6 @@ class Routes {
  private:
   ShellCommand make_command(std::string description, const std::string& text, Filters filters) const;
   std::string get_record_path() const { return inventory_.path + ".routes"; }
-  RouteStates read_record() const;
   void update_record(Filters filters, RouteState state) const;
 
   Inventory inventory_;

@@ -82,6 +82,9 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
     record.bypass_flow_count =
         rates->service_packets > 0 ? 0 : record.bypass_flow_count + view.traffic.count_flows();
   }
+  if (record.state == RouteState::kUnknown && state == RouteState::kAbsent)
+    record.has_failed_in_path =
+        get_route_state(recorded_routes_, view.statuses[index].node.name) == RouteState::kInPath;
   const bool has_state_changed = std::exchange(record.state, state) != state;
   if (has_state_changed) record.bypass_flow_count = 0;
   const bool is_in_path = may_be_in_path && !view.is_enough_for_each_filter(record.bypass_flow_count);

@@ -25,6 +25,9 @@ class Watch {
   void reset_nodes() { records_.clear(); }
   // Whether `routes` come from the router, and not from a record of the commands that were run.
   void set_has_router_state(bool has_router_state) { has_router_state_ = has_router_state; }
+  // The operator's latest commands. An inserted filter whose route is absent at first has rebooted
+  // unobserved.
+  void set_recorded_routes(RouteStates routes) { recorded_routes_ = std::move(routes); }
 
  private:
   struct FilterRecord {
@@ -47,6 +50,7 @@ class Watch {
   void update_record(const FleetView& view, size_t index, const RouteStates& routes);
 
   std::vector<FilterRecord> records_;  // indexed like the statuses
+  RouteStates recorded_routes_;
   FloodTracker flood_tracker_;
   bool has_router_state_ = true;
 };
