@@ -58,6 +58,7 @@ fixes were later deleted with their mechanism.
 - [Draining and announcing from the daemon](drain-and-announcement.md)
 - [Routes that never end a session](routing.md)
 - [The tunnel between servers](forwarding-tunnel.md)
+- [Moving flows in `lab/run`](lab-moved-flows.md)
 
 ## The filter
 

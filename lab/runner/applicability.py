@@ -17,7 +17,8 @@ CRITERION_REASONS = {
 def _find_event_reason(event: Event, is_stock: bool) -> str | None:
     if event.action == "limit_cpu":
         return "packets are processed in the kernel, which a limit on the process does not slow"
-    if is_stock and not (event.role == "server" and event.action in ("partition", "heal", "destroy")):
+    is_host_event = event.role == "server" and event.action in ("partition", "heal", "destroy")
+    if is_stock and not is_host_event and event.action != "rehash":
         return "stock servers have no syntick process or keyring, and would reset a filter's cookies"
     return None
 
@@ -37,10 +38,10 @@ def has_slow_loss_recovery(scenario: Scenario) -> bool:
     return scenario.lab.nodes == "linux" and clients.loss > 0 and clients.stack_mix.get("mss_only", 0) > 0
 
 
-def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
+def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario, list[str]]:
     """Returns the scenario to run, and one note for each part of `original` that it leaves out or changes."""
     if original.lab.nodes == "simulated":
-        return original, []
+        return original, ["fleet.peers: simulated servers forward no session"] if original.fleet.peers else []
     scenario = copy.deepcopy(original)
     is_stock = scenario.lab.servers == "stock"
     notes = []
@@ -52,6 +53,9 @@ def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
             notes.append(f"{event.format_label()} at {event.at_s:g} s: {reason}")
         else:
             scenario.event.append(event)
+    if machine_count > 1 and scenario.has_peers():
+        notes.append("fleet.peers: no network joins the servers of different machines")
+        scenario.fleet.peers = False
     if scenario.fleet.max_connections:
         notes.append("fleet.max_connections: `syntick server` has no connection limit")
         scenario.fleet.max_connections = None

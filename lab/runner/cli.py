@@ -75,7 +75,7 @@ def _run_share(arguments: argparse.Namespace, scenario: Scenario) -> int:
     require(
         arguments.machine in machines, f"--machine {arguments.machine} is not one of {', '.join(machines)}"
     )
-    scenario, notes = adapt_scenario(scenario)
+    scenario, notes = adapt_scenario(scenario, len(machines))
     settings = RunSettings(arguments.scenario.stem, scenario, arguments.scale, inventory, None, notes)
     directory = arguments.output / arguments.machine
     record = MachineRun(

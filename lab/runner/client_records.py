@@ -113,6 +113,16 @@ def select_servers(tuple_hashes: Records, server_count: int) -> Indexes:
     return numpy.asarray((tuple_hashes >> 32) * server_count >> 32, numpy.int64)
 
 
+def reseed_hashes(tuple_hashes: Records, seed: int) -> Records:
+    """As reseed_hash in lab/src/router/ecmp.hpp."""
+    if seed == 0:
+        return tuple_hashes
+    values: Records = tuple_hashes + numpy.uint64(seed)
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        values = (values ^ values >> shift) * numpy.uint64(multiplier)
+    return numpy.asarray(values ^ values >> 31)
+
+
 def select_filters(tuple_hashes: Records, filter_count: int) -> Indexes:
     """As select_filter in lab/src/router/ecmp.hpp: an index into the sorted filters of the path."""
     return select_servers(tuple_hashes << 32, filter_count)

@@ -7,10 +7,12 @@ from collections.abc import Iterable
 from harness.admin import Status, fetch_status_async
 from harness.errors import LabError
 from harness.supervisor import START_TIMEOUT_S, Supervisor
+from harness.testbed import Testbed
 from runner.clock import NodeClock, RunClock
 from runner.keyrings import MasterKeyring
 from runner.linux_node import LinuxNode
 from runner.nodes import Node
+from runner.peer_network import PeerNetwork, get_peer_address
 from runner.placement import Machine, NodePlacement, place_nodes
 from runner.records import MachineRecord, NodeSample, NodeTotals, flatten_counters
 from runner.scenario import Event, Role
@@ -52,6 +54,7 @@ class LocalFleet:
             if placement.machine_name == machine.name
         }
         self.linux_nodes = [node for node in self.nodes.values() if isinstance(node, LinuxNode)]
+        self._peer_network: PeerNetwork | None = None
         self.old_secret_filter: Node | None = None
         if machine.client_workers and self._scenario.has_probe("old_secret"):
             any_port = machine.format_endpoint(0)
@@ -60,9 +63,13 @@ class LocalFleet:
 
     async def start(self, resources: contextlib.ExitStack) -> None:
         """Returns once the nodes of every machine are ready. Linux hosts end with `resources`."""
+        if self._scenario.has_peers():
+            self._peer_network = PeerNetwork(resources.enter_context(Testbed()), self._scenario.fleet.servers)
         # One at a time, because each takes the lock that all network configuration on this machine waits for.
         for node in self.linux_nodes:
             await node.start_host(self._supervisor, resources)
+            if self._peer_network and node.role == "server":
+                self._peer_network.connect_server(node.index, node.host)
         await self.start_nodes(self.nodes.values())
         endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
         if self.old_secret_filter:
@@ -81,6 +88,11 @@ class LocalFleet:
                 await node.start(self._supervisor)
 
         await asyncio.gather(*map(start_node, nodes))
+
+    async def set_peers_partitioned(self, event: Event, is_partitioned: bool) -> None:
+        if self._peer_network and event.role == "server":
+            indexes = [index for _, index in event.get_nodes()]
+            await asyncio.to_thread(self._peer_network.set_partitioned, indexes, is_partitioned)
 
     def select_nodes(self, event: Event) -> list[Node]:
         return [self.nodes[key] for key in event.get_nodes() if key in self.nodes]
@@ -123,6 +135,8 @@ class LocalFleet:
         request_time_s = self._clock.get_time_s()
         if counters := await node.read_host_counters():
             sample = self._record_sample(node, node.gateway.pid, request_time_s, counters)
+            sample.is_host = True
+            sample.connections_accepted = int(counters.get("application.accepted", 0))
             sample.syns = int(counters["gateway.syns_to_node"])
             sample.syns_answered = int(counters["gateway.syn_acks_from_node"])
             sample.established_count = int(counters.get("kernel.CurrEstab", 0))
@@ -174,9 +188,11 @@ class LocalFleet:
                 options["proven-sources"] = path = self._master.directory / f"{name}.sources"
                 path.write_text("\n".join(fleet.proven_sources))
         elif is_linux:
+            peer_count = fleet.servers if self._scenario.has_peers() else 0
             options |= {
                 "syn-cookies": fleet.syn_cookies,
                 "xdp": "true" if self._scenario.lab.servers == "xdp" else None,
+                "peer": [*map(get_peer_address, range(peer_count))],
             }
         else:
             options |= {"app": "game", "max-connections": fleet.max_connections}

@@ -15,6 +15,7 @@ from runner.figures import (
     compute_poisson_quantile,
 )
 from runner.leaks import count_leaked_syns, has_protected_interval
+from runner.membership import MIN_SHARE, count_accepts, list_intervals
 from runner.outages import list_faults
 from runner.phases import PhaseFigures, measure_phase
 from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
@@ -32,6 +33,7 @@ PROMISES = {
     "P4": "players get in, or are refused outright",
     "P5": "the old secret lasts exactly one window",
     "P6": "an uncompleted handshake leaves no state",
+    "P9": "a flow that the router moves is not disturbed",
 }
 MIN_PROBE_SYN_ACK_SHARE = 0.99
 # P6 is exercised by this many SYNs, which must add less than one byte each to a filter's memory.
@@ -119,6 +121,7 @@ def judge_run(analysis: Analysis) -> Judgement:
         *_check_costs(scenario, figures),
         *(_check_probe(scenario, index, counts) for index, counts in enumerate(figures.probes)),
         *_check_rotations(results),
+        *_check_membership(results),
         Check("crashes", not crashes, "; ".join(crashes) or "none"),
     ]
     invalid_reasons = list_shortfalls(results)
@@ -221,11 +224,16 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     criteria, failures, forgeries = scenario.pass_, figures.failures, figures.forgeries
     has_attempts = figures.attempts.count + figures.attempts.exempt_count
     changes_path = _list_path_changes(scenario) and (has_attempts or scenario.sessions.count)
+    moves_flows = scenario.has_peers() and (
+        any(event.action == "rehash" for event in scenario.event)
+        or any(event.at_s for event in scenario.list_membership_events())
+        or (scenario.fleet.hashes_ingress_port and changes_path)
+    )
     yield from _check_maximum(
         "broken sessions",
         failures.broken_sessions,
         criteria.max_broken_sessions,
-        _select_promises(P2=changes_path),
+        _select_promises(P2=changes_path, P9=moves_flows),
     )
     # An emergency rotation gives up P1 knowingly.
     keeps_cookies = has_attempts and all(event.action != "rotate_emergency" for event in scenario.event)
@@ -233,14 +241,16 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
         "half-accepted connections",
         failures.half_accepted,
         criteria.max_half_accepted,
-        _select_promises(P1=keeps_cookies, P2=changes_path, P4=keeps_cookies and _has_syn_flood(scenario)),
+        _select_promises(
+            P1=keeps_cookies, P2=changes_path, P4=keeps_cookies and _has_syn_flood(scenario), P9=moves_flows
+        ),
     )
     yield Check(
         "forged accepts",
         forgeries.accepts <= forgeries.accept_limit,
         f"{forgeries.accepts:,} of {forgeries.acks_delivered:,} forged ACKs, "
         f"at most {forgeries.accept_limit:,} allowed",
-        _select_promises(P3=forgeries.acks_delivered or forgeries.accepts),
+        _select_promises(P3=forgeries.acks_delivered or forgeries.accepts, P9=moves_flows),
     )
     if criteria.require_forged_timeouts:
         yield from _check_minimum("false connections timed out", forgeries.server_timeouts, forgeries.accepts)
@@ -323,6 +333,18 @@ def _check_rotations(results: Results) -> Iterator[Check]:
                 f"{last.syns_answered:,} of {last.syns:,} SYNs answered, "
                 f"{last.connections_accepted:,} connections accepted",
             )
+
+
+def _check_membership(results: Results) -> Iterator[Check]:
+    for interval in list_intervals(results.scenario):
+        event = interval.event
+        name = f"accepts of server {interval.index} after its {event.action} at {event.at_s:g} s"
+        if (accepts := count_accepts(results, interval)) is None:
+            yield _make_unmeasured_check(name)
+        elif event.action == "remove":
+            yield from _check_maximum(name, accepts.count, 0)
+        else:
+            yield from _check_minimum(name, accepts.count, int(MIN_SHARE * accepts.equal_share))
 
 
 def _check_memory(results: Results) -> Iterator[Check]:

@@ -12,12 +12,14 @@ import socket
 from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.host import get_binary
+from harness.processes import run_command
 from harness.subnets import GATEWAY_NUMBER, get_subnet_addresses
 from harness.supervisor import Process, Supervisor, format_options
 from harness.testbed import Testbed
 from linux.napi import start_receive_threads
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK
 from linux.placement import set_transmit_cpus
+from runner.announcements import ANNOUNCE_TABLE
 from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
 from runner.nodes import Node
@@ -59,6 +61,12 @@ class LinuxNode(Node):
     ) -> None:
         super().__init__(name, placement, options, clock, source)
         self.has_daemon = self.role == "filter" or settings.scenario.lab.servers != "stock"
+        self.has_announcements = len(settings.inventory.machine) == 1 and any(
+            (self.role, self.index) in event.get_nodes()
+            for event in settings.scenario.list_membership_events()
+        )
+        if self.has_announcements:
+            options["announce-table"] = ANNOUNCE_TABLE
         self._scenario = settings.scenario
         self._inventory = settings.inventory
         self._machine = machine
@@ -66,6 +74,7 @@ class LinuxNode(Node):
         self._applications: list[Process] = []
         self._daemon_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
         self._stats_lock = asyncio.Lock()
+        self._drain_lock = asyncio.Lock()
 
     async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
         """Call once, before `start`. The namespaces and the admin address end with `resources`."""
@@ -73,7 +82,7 @@ class LinuxNode(Node):
         await self._start_gateway(supervisor)
         for _ in range(self._count_application_processes()):
             options = format_options({"service": self._scenario.fleet.service_endpoints})
-            command = self._host.wrap_command(get_binary("syntick-lab"), "application", *options)
+            command = self.host.wrap_command(get_binary("syntick-lab"), "application", *options)
             process = await supervisor.start_process(f"{self.name}-application", "application", command)
             self._applications.append(process)
             await process.wait_for_event("listening")
@@ -91,8 +100,15 @@ class LinuxNode(Node):
         those went to every ring, the other CPUs' XDP replies would be dropped meanwhile.
         """
         if len(cpus) > 1:
-            self._host.run_command("tc", "qdisc", "replace", "dev", NODE_INTERFACE, "root", "mq")
-            set_transmit_cpus(self._host, NODE_INTERFACE, cpus)
+            self.host.run_command("tc", "qdisc", "replace", "dev", NODE_INTERFACE, "root", "mq")
+            set_transmit_cpus(self.host, NODE_INTERFACE, cpus)
+
+    async def set_draining(self, is_draining: bool) -> None:
+        """`drain` exits with 1 while sessions remain, and the drain goes on. The judge checks the effect."""
+        arguments = ["drain", "--timeout=0"] if is_draining else ["resume"]
+        command = self.host.wrap_command(get_binary("syntick"), "server", *arguments)
+        async with self._drain_lock:
+            await asyncio.to_thread(run_command, *command, expected_code=None if is_draining else 0)
 
     async def destroy(self) -> None:
         """The gateway only stops, because a closed port would tell the routers at once."""
@@ -131,11 +147,11 @@ class LinuxNode(Node):
             command = self._make_command(
                 "syntick", {"interface": NODE_INTERFACE, "admin-listen": self._daemon_endpoint}
             )
-            await self._start_process(supervisor, self.role, self._host.wrap_command(*command))
+            await self._start_process(supervisor, self.role, self.host.wrap_command(*command))
 
     def _create_network(self, testbed: Testbed) -> None:
         link = self._link = testbed.create_namespace()
-        host = self._host = testbed.create_linked_namespace(
+        host = self.host = testbed.create_linked_namespace(
             link, GENERATOR_INTERFACE, NODE_INTERFACE, self._queue_count, TCP_HASH_TABLE_SIZE
         )
         host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC}")
@@ -183,7 +199,8 @@ class LinuxNode(Node):
         scenario = self._scenario
         arrival_count = scenario.get_peak_arrival_rate() * (scenario.clients.lifetime_s + 1)
         probe_count = sum(probe.count for probe in scenario.probe)
-        connection_count = (scenario.sessions.count + arrival_count + probe_count) / scenario.fleet.servers
+        server_count = min(count for _, _, count in scenario.list_server_counts())
+        connection_count = (scenario.sessions.count + arrival_count + probe_count) / server_count
         descriptor_count = MAX_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         return max(1, math.ceil(connection_count / descriptor_count))
 
@@ -193,7 +210,7 @@ class LinuxNode(Node):
             if not self.has_daemon:
                 await reader.readuntil(b"\r\n\r\n")
                 return writer.write(STOCK_STATUS)
-            with self._host.create_socket(socket.AF_INET) as connection:
+            with self.host.create_socket(socket.AF_INET) as connection:
                 connection.setblocking(False)
                 await asyncio.get_running_loop().sock_connect(
                     connection, parse_endpoint(self._daemon_endpoint)

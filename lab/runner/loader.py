@@ -195,7 +195,7 @@ def _check_event(scenario: Scenario, event: Event, key: str) -> None:
     require(
         is_rotation or event.expected_step is None, f"{key}.expected_step does not apply to {event.action}"
     )
-    if is_rotation:
+    if is_rotation or event.action == "rehash":
         require(event.role is None and event.index_range is None, f"{key}: {event.action} takes no nodes")
         return
     if event.role is None or event.index_range is None:
@@ -205,8 +205,4 @@ def _check_event(scenario: Scenario, event: Event, key: str) -> None:
     require(
         first <= last < node_count,
         f"{key}.index_range is [{first}, {last}], but the {node_count} {event.role}s are indexed from 0",
-    )
-    require(
-        event.role == "filter" or event.action not in ("insert", "remove"),
-        f"{key}: {event.action} applies only to filters",
     )

@@ -93,17 +93,22 @@ class MachineRun:
             pin_filter_threads(fleet.linux_nodes)
         await traffic.start(fleet)
         pinner = CorePinner(self._machine, self._scenario)
+        timeline = Timeline(record, supervisor, clock, master, fleet, traffic, pinner)
+        await timeline.apply_initial_membership()
+        await traffic.open_sessions()
         pinner.assign_cores(supervisor.processes)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:
             monitor_task = tasks.create_task(monitor.run())
-            await Timeline(record, supervisor, clock, master, fleet, traffic, pinner).run()
+            announcements_task = tasks.create_task(timeline.announcements.run())
+            await timeline.run()
             await traffic.wait_until_finished()
             await clock.sleep_until(self._scenario.duration_s)
             if len(record.settings.inventory.machine) > 1 and fleet.nodes:
                 await self._wait_for_remote_clients()
             monitor_task.cancel()
+            announcements_task.cancel()
         await monitor.take_samples()
 
     def _fix_start_time(self, fleet: LocalFleet) -> None:

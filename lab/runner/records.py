@@ -29,6 +29,7 @@ class NodeSample:
     syns_answered: int = 0
     connections_accepted: int = 0
     established_count: int = 0
+    is_host: bool = False
 
 
 @dataclass
@@ -61,6 +62,15 @@ class PathChange:
     time_s: float
     filter_index: int
     is_in_path: bool
+
+
+@dataclass
+class ServerGroup:
+    """From `time_s` on, the router chose among the servers `indexes`."""
+
+    time_s: float
+    indexes: list[int]
+    hash_seed: int
 
 
 @dataclass
@@ -112,6 +122,7 @@ class MachineRecord:
     router_samples: list[CounterSample] = field(default_factory=list)
     flood_totals: list[FloodTotals] = field(default_factory=list)
     path_changes: list[PathChange] = field(default_factory=list)
+    server_groups: list[ServerGroup] = field(default_factory=list)
     events: list[EventRecord] = field(default_factory=list)
     node_crashes: list[str] = field(default_factory=list)
     lab_errors: list[str] = field(default_factory=list)

@@ -4,7 +4,16 @@ import functools
 from dataclasses import dataclass
 from pathlib import Path
 
-from runner.client_records import ClientRecords, Indexes, Kind, read_client_records, select_servers
+import numpy
+
+from runner.client_records import (
+    ClientRecords,
+    Indexes,
+    Kind,
+    read_client_records,
+    reseed_hashes,
+    select_servers,
+)
 from runner.records import (
     RECORD_FILE_NAME,
     CounterSample,
@@ -35,6 +44,12 @@ class Results:
         """The server that each connection's completion went to."""
         connections, server_count = self.clients.connections, self.scenario.fleet.servers
         indexes = select_servers(connections["tuple_hash"], server_count)
+        arrival_s = connections["completion_s"] + connections["rtt_s"] / 2
+        for group in max((machine.server_groups for machine in self.machines), key=len):
+            if group.indexes:
+                rows = numpy.flatnonzero(arrival_s >= group.time_s)
+                hashes = reseed_hashes(connections["tuple_hash"][rows], group.hash_seed)
+                indexes[rows] = numpy.array(group.indexes)[select_servers(hashes, len(group.indexes))]
         for entry_index, probe in enumerate(self.scenario.probe):
             if probe.mode == "other_server":
                 indexes += (connections["kind"] == Kind.PROBE) & (connections["index"] == entry_index)

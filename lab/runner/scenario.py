@@ -1,4 +1,6 @@
 """The scenario format (docs/lab.md): keys, types and defaults."""
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Annotated, Any, Literal
 
@@ -28,6 +30,7 @@ Action = Literal[
     "start_source",
     "rotate",
     "rotate_emergency",
+    "rehash",
 ]
 NodeKind = Literal["simulated", "linux"]
 ServerKind = Literal["syntick", "xdp", "stock"]
@@ -57,6 +60,8 @@ class Fleet:
     filter_clock_offsets_ms: list[float] = default_to([0])
     max_connections: PositiveCount | None = None
     syn_cookies: Literal["auto", "always"] | None = None
+    peers: bool | None = None
+    hashes_ingress_port: bool = False
     failover_ms: PositiveCount = 300
     standby_rate: PositiveCount | None = None
     standby_hold_s: PositiveCount | None = None
@@ -211,6 +216,23 @@ class Scenario:
     phase: list[Phase] = default_to([])
     pass_: PassCriteria = field(default_factory=PassCriteria)
     lab: LabSettings = field(default_factory=LabSettings)
+
+    def has_peers(self) -> bool:
+        return self.lab.nodes == "linux" and self.lab.servers != "stock" and self.fleet.peers is not False
+
+    def list_membership_events(self) -> list[Event]:
+        """The joins and drains of servers."""
+        return [item for item in self.event if item.role == "server" and item.action in ("insert", "remove")]
+
+    def list_server_counts(self) -> Iterator[tuple[float, float, int]]:
+        """Intervals with their number of active servers, or 1. They follow the events, not the router."""
+        start_s, removed_nodes = 0.0, set[tuple[Role, int]]()
+        for event in self.list_membership_events():
+            yield start_s, event.at_s, max(1, self.fleet.servers - len(removed_nodes))
+            start_s = event.at_s
+            update = removed_nodes.update if event.action == "remove" else removed_nodes.difference_update
+            update(event.get_nodes())
+        yield start_s, math.inf, max(1, self.fleet.servers - len(removed_nodes))
 
     def has_probe(self, mode: ProbeMode) -> bool:
         return any(probe.mode == mode for probe in self.probe)

@@ -3,10 +3,12 @@ import asyncio
 import signal
 
 from harness.supervisor import Supervisor
+from runner.announcements import Announcements
 from runner.clock import RunClock
 from runner.cpu_limit import CpuLimiter
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, compute_rotation_time_ms
+from runner.membership import list_sample_times
 from runner.nodes import Node
 from runner.pinning import CorePinner
 from runner.records import EventRecord, MachineRecord
@@ -66,6 +68,18 @@ class Timeline:
         self._retires_itself = any(
             event.action in ("retire_secret", "rotate", "rotate_emergency") for event in events
         )
+        hosts = {node.index: node.host for node in fleet.linux_nodes if node.has_announcements}
+        self.announcements = Announcements(hosts, self._set_server_active)
+        self._announcing_indexes = hosts.keys()
+
+    async def apply_initial_membership(self) -> None:
+        """Call before the sessions open."""
+        await self.announcements.wait_for_states([*self._announcing_indexes], True)
+        for event in self._scenario.list_membership_events():
+            if event.at_s == 0:
+                await self._change_membership(event)
+                indexes = [index for _, index in event.get_nodes() if index in self._announcing_indexes]
+                await self.announcements.wait_for_states(indexes, event.action == "insert")
 
     async def run(self) -> None:
         """Events at t = 0 are applied at once, so that they hold when the load starts."""
@@ -73,13 +87,18 @@ class Timeline:
             for index, event in enumerate(self._scenario.event):
                 if event.action == "step_clock":
                     tasks.create_task(self._step_clocks(index, event))
-            for time_s in self._get_sample_times():
+            for time_s in self._get_sample_times() | list_sample_times(self._scenario):
                 tasks.create_task(self._sample_nodes_at(time_s))
             for index, event in enumerate(self._scenario.event):
                 if event.at_s:
                     await self._clock.sleep_until(event.at_s)
                 if event.action in ("rotate", "rotate_emergency"):
                     tasks.create_task(self._rotate_secret(index, event))
+                elif event in self._scenario.list_membership_events():
+                    # The time that a server then takes is the product's, and is judged.
+                    self._record_event(index, self._clock.get_time_s())
+                    if event.at_s:
+                        tasks.create_task(self._change_membership(event))
                 elif event.action != "step_clock":
                     start_time_s = self._clock.get_time_s()
                     await self._apply_event(event)
@@ -122,6 +141,8 @@ class Timeline:
         nodes = self._fleet.select_nodes(event)
         indexes = [index for _, index in event.get_nodes()]
         match event.action:
+            case "rehash":
+                await self._traffic.command_routers("rehash")
             case "insert" | "remove":
                 self._pinner.pin_workers(node.process for node in nodes)
                 await self._traffic.command_routers(event.action, indexes=indexes)
@@ -130,6 +151,7 @@ class Timeline:
                 for node in nodes:
                     node.process.send_kill()
             case "destroy":
+                await self._fleet.set_peers_partitioned(event, True)
                 await asyncio.gather(*(node.destroy() for node in nodes))
             case "restart":
                 if event.role == "filter" and self._scenario.lab.nodes == "simulated":
@@ -144,6 +166,7 @@ class Timeline:
                     self._limiter.set_limit(node.process, node.cpu_limit)
             case "partition" | "heal":
                 await self._traffic.command_routers(event.action, role=event.role, indexes=indexes)
+                await self._fleet.set_peers_partitioned(event, event.action == "partition")
                 for node in nodes:
                     node.source.set_partitioned(event.action == "partition")
             case "stop_source" | "start_source":
@@ -151,6 +174,18 @@ class Timeline:
                     node.source.set_stopped(event.action == "stop_source")
             case _:
                 await self._publish_secret(event, nodes)
+
+    async def _change_membership(self, event: Event) -> None:
+        """The routers hear of a Linux server from its own announcement, and of any other from the event."""
+        is_active = event.action == "insert"
+        nodes = [node for node in self._fleet.linux_nodes if (node.role, node.index) in event.get_nodes()]
+        await asyncio.gather(*(node.set_draining(not is_active) for node in nodes))
+        for _, index in event.get_nodes():
+            if index not in self._announcing_indexes:
+                await self._set_server_active(index, is_active)
+
+    async def _set_server_active(self, index: int, is_active: bool) -> None:
+        await self._traffic.command_routers("announce" if is_active else "withdraw", indexes=[index])
 
     async def _restart_nodes(self, nodes: list[Node]) -> None:
         await asyncio.gather(*(node.process.kill() for node in nodes))

@@ -11,10 +11,19 @@ from harness.supervisor import START_TIMEOUT_S, Process, Supervisor, format_opti
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.placement import Machine
-from runner.records import CounterSample, FloodTotals, MachineRecord, PathChange, flatten_counters
+from runner.records import (
+    CounterSample,
+    FloodTotals,
+    MachineRecord,
+    PathChange,
+    ServerGroup,
+    flatten_counters,
+)
 from runner.schema import make_document
 
 MIN_SESSION_RATE = 5000
+# Precedes every connection, wherever t = 0 is put later.
+EARLIEST_TIME_S = -1e9
 # The clients' 10 s connect timeout and 30 s response timeout.
 DRAIN_TIMEOUT_S = 40
 # The links between the generators and their router never leave the machine, and no node sees them. They carry
@@ -43,16 +52,16 @@ class Traffic:
         self._routers: list[Process] = []
         self._generators: dict[str, Process] = {}
         self._router_lock = asyncio.Lock()
+        self._targets: dict[str, object] = {}
 
     async def start(self, fleet: LocalFleet) -> None:
-        """Returns once the sessions are open."""
         if not self._machine.client_workers:
             return
         (self._directory / "plan.json").write_text(json.dumps(make_document(self._scenario), indent=1))
         servers = fleet.get_tunnel_endpoints("server")
         edges = await self._start_router("router", self._machine.router_workers, servers)
         self._routers[0].handle_event = self._handle_router_event
-        targets: dict[str, object] = {"routers": edges}
+        targets = self._targets = {"routers": edges}
         if self._scenario.has_probe("other_server"):
             other_edges = await self._start_router("other-server-router", 1, servers[1:] + servers[:1])
             targets["other_server_router"] = other_edges[0]
@@ -61,9 +70,14 @@ class Traffic:
         await self.command_routers("set_filters", endpoints=fleet.get_tunnel_endpoints("filter"))
         if self._machine.flood_workers:
             await self._start_flood(edges)
-        clients = await self._start_clients()
-        clients.send_command("open_sessions", **targets)
-        await clients.wait_for_event("ready", self._get_session_timeout_s())
+        await self._start_clients()
+
+    async def open_sessions(self) -> None:
+        if clients := self._generators.get("clients"):
+            clients.send_command("open_sessions", **self._targets)
+            await clients.wait_for_event("ready", self._get_session_timeout_s())
+            for group in self._record.server_groups:
+                group.time_s = EARLIEST_TIME_S
 
     def start_load(self) -> None:
         for generator in self._generators.values():
@@ -118,6 +132,7 @@ class Traffic:
                 "datagrams-per-send": self._scenario.lab.datagrams_per_send,
                 "client-bundle-size": EDGE_BUNDLE_SIZE,
                 "failover-ms": self._scenario.fleet.failover_ms,
+                "hashes-ingress-port": str(self._scenario.fleet.hashes_ingress_port).lower(),
             },
         )
         self._routers.append(router)
@@ -143,7 +158,7 @@ class Traffic:
         flood.handle_event = self._handle_flood_event
         await flood.wait_for_event("listening")
 
-    async def _start_clients(self) -> Process:
+    async def _start_clients(self) -> None:
         machines = self._record.settings.inventory.machine
         first_shard = sum(machine.client_workers for machine in machines[: machines.index(self._machine)])
         shard_count = sum(machine.client_workers for machine in machines)
@@ -165,7 +180,6 @@ class Traffic:
         # Other machines' shards get only replies to forged packets here, which any worker can discard.
         endpoints = [workers[(shard - first_shard) % len(workers)] for shard in range(shard_count)]
         await self.command_routers("set_clients", endpoints=endpoints)
-        return clients
 
     def _handle_router_event(self, event: Message) -> None:
         if event["event"] == "error":
@@ -173,6 +187,8 @@ class Traffic:
         time_s = self._clock.convert_monotonic_ns(event["monotonic_ns"])
         if event["event"] == "path":
             self._record.path_changes.append(PathChange(time_s, event["filter"], event["is_in_path"]))
+        elif event["event"] == "servers":
+            self._record.server_groups.append(ServerGroup(time_s, event["indexes"], event["hash_seed"]))
         elif event["event"] == "stats":
             self._record.router_samples.append(CounterSample(time_s, flatten_counters(event["counters"])))
 

@@ -73,6 +73,17 @@ def test_partition_and_wrong_clock_block_a_rotation_and_harm_no_other_server(tmp
 
 
 @pytest.mark.slow
+@pytest.mark.exclusive
+def test_moved_flows_lose_nothing_during_a_flood(tmp_path):
+    report = run_scenario(tmp_path, "--scale=0.01", "--set=clients.arrival_rate=[[0, 30_000]]",
+                          "--set=lab.router_round_us=1000",
+                          scenario=(REPOSITORY_ROOT / "lab/scenarios/moved-flows.toml").read_text())
+    assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P4", "P9")] == ["held"] * 4
+    assert sum(check["name"].startswith("accepts of server") for check in report["checks"]) == 16
+    assert report["counters"]["server"]["forwarding.forwarded"] > 1000
+
+
+@pytest.mark.slow
 def test_stock_servers_take_the_flood_with_linux_cookies(tmp_path):
     counters = run_scenario(tmp_path, "--servers=stock", "--set=flood.0.rate_pps=20_000")["counters"]
     assert counters["server"]["kernel.SyncookiesSent"] > 0

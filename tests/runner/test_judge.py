@@ -155,7 +155,7 @@ def run():
 
 def test_flawless_run_passes_and_names_the_promise_it_did_not_exercise(run):
     verdicts = [promise.verdict for promise in run.check_failures().promises.values()]
-    assert verdicts == ["held"] * 4 + ["not exercised", "held"]
+    assert verdicts == ["held"] * 4 + ["not exercised", "held", "not exercised"]
 
 
 def test_late_responses_fail_the_success_share_unless_exempt(run):
@@ -539,3 +539,14 @@ def test_reports_are_well_formed_and_escape_scenario_text(run, tmp_path):
     assert "insert filter 0" in xml.etree.ElementTree.fromstring(render_plot(report)).itertext()
     write_json_report(report, tmp_path / "report.json")
     assert json.loads((tmp_path / "report.json").read_text())["per_second"]["success"] == [1] * DURATION_S
+
+
+@pytest.mark.parametrize("action, accept_rate, has_passed", [
+    ("remove", 0, True), ("remove", 1, False), ("insert", 260, True), ("insert", 240, False)])
+def test_server_accepts_nothing_after_its_removal_and_half_a_share_after_its_insertion(
+        run, action, accept_rate, has_passed):
+    run.add_event(3, action, "server")
+    for sample in run.server_samples:
+        sample.connections_accepted = 500 * min(sample.time_s, 5) + accept_rate * max(0, sample.time_s - 5)
+    checks = run.judge().checks
+    assert [check.has_passed for check in checks if check.name.startswith("accepts of")] == [has_passed]

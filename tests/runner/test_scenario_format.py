@@ -47,7 +47,7 @@ def test_shipped_scenario_survives_a_round_trip(path):
         ("fleet.service_endpoints=['192.0.2.1']", "expected ADDR:PORT"),
         ("fleet.service_endpoints=['192.0.2.1:80']", "has no IPv6 entry"),
         ("event.0.index_range=[0, 1]", "the 1 filters are indexed from 0"),
-        ("event.0.role='server'", "insert applies only to filters"),
+        ("event.0.action='rehash'", "rehash takes no nodes"),
         ("event.0.action='limit_cpu'", "missing key event[0].value"),
         ("event.0.at_s=-1", "event[0].at_s is -1; it must be at least 0"),
         ("event.99.at_s=1", "expected KEY=TOML_VALUE"),

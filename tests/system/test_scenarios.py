@@ -8,16 +8,20 @@ import signal
 import subprocess
 import time
 
+import numpy
 import pytest
 
 from runner.loader import SCENARIO_DIRECTORY, SMALL_SAMPLE_OVERRIDES, load_scenario
 from support.known_issues import BrokenPromiseError, check_promise
+from runner.results import read_results
 from support.processes import run_command
 from support.waiting import wait_until
 
 LAB_RUN = SCENARIO_DIRECTORY.parent / "run"
 TIMEOUT_S = 600
 IS_SANITIZED = bool(os.environ.get("SYNTICK_SANITIZERS"))
+# Simulated nodes cannot pass these. tests/linux runs them.
+LINUX_SCENARIO_NAMES = ("moved-flows",)
 # Sanitized binaries are too large and too slow for the long runs and the large fleets.
 SCENARIO_NAMES = (
     ["demo", "rotation-blocked"]
@@ -27,6 +31,7 @@ SCENARIO_NAMES = (
         for path in sorted(
             SCENARIO_DIRECTORY.glob("*.toml"), key=lambda path: -load_scenario(path).duration_s
         )
+        if path.stem not in LINUX_SCENARIO_NAMES
     ]
 )
 # The promises that a scenario must exercise.
@@ -340,3 +345,23 @@ def test_machines_that_run_apart_are_judged_together(tmp_path):
     directories = [tmp_path / "machines" / name for name in shares if name != "load-b"]
     report = run_lab(tmp_path, "--judge", *directories, expected_code=2)
     assert report["invalid_reasons"] == ["the records of machine load-b are missing"]
+
+
+@pytest.mark.slow
+def test_judge_knows_the_server_of_each_connection_after_a_rehash_and_a_removal(tmp_path):
+    path = write_scenario(tmp_path, make_event(0, "remove", "server"), make_event(0, "insert", "filter"),
+                          '[[event]]\nat_s = 0\naction = "rehash"\n')
+    run_lab(tmp_path, path, "--set=fleet.servers=5", "--set=fleet.hashes_ingress_port=true",
+            "--set=sessions={}", "--set=flood=[]", "--set=duration_s=1")
+    results = read_results([tmp_path])
+    counts = {node.index: node.counters.get("connections_accepted", 0)
+              for node in results.machines[0].node_totals if node.role == "server"}
+    assert counts[0] == 0 and results.machines[0].server_groups[-1].hash_seed == 3
+    assert [counts[index] for index in range(5)] == numpy.bincount(results.server_indexes).tolist()
+
+
+@pytest.mark.slow
+def test_rehash_breaks_sessions_that_nothing_forwards(tmp_path):
+    path = write_scenario(tmp_path, '[[event]]\nat_s = 0\naction = "rehash"\n')
+    report = run_lab(tmp_path, path, "--set=sessions.count=200", "--set=duration_s=1", expected_code=1)
+    assert 50 < report["figures"]["failures"]["broken_sessions"] < 150

@@ -83,6 +83,10 @@ class RouterProcess {
       router_.set_endpoints(Role::kClient, parse_next_hops(command));
     } else if (name == "insert" || name == "remove") {
       for (const uint32_t index : command.at("indexes")) router_.set_inserted(index, name == "insert");
+    } else if (name == "announce" || name == "withdraw") {
+      for (const uint32_t index : command.at("indexes")) router_.set_server_active(index, name == "announce");
+    } else if (name == "rehash") {
+      router_.change_hash_seed();
     } else if (name == "partition" || name == "heal") {
       const Role role = parse_role(command.at("role"));
       for (const uint32_t index : command.at("indexes"))
@@ -102,10 +106,16 @@ class RouterProcess {
   }
 
   void apply_routes() {
+    const ServerGroup old_group = router_.get_server_group();
     for (const PathChange& change : router_.apply_routes()) {
       write_event("path", {{"filter", change.filter_index},
                            {"is_in_path", change.is_in_path},
                            {"monotonic_ns", get_monotonic_ns()}});
+    }
+    if (const ServerGroup& group = router_.get_server_group(); group != old_group) {
+      write_event(
+          "servers",
+          {{"indexes", group.indexes}, {"hash_seed", group.hash_seed}, {"monotonic_ns", get_monotonic_ns()}});
     }
   }
 
@@ -154,6 +164,8 @@ void add_router_command(CLI::App& app) {
              "Time for which a busy worker collects packets");
   add_number("--failover-ms", config.failover_ms, 3'600'000,
              "Time within which a silent filter leaves the path");
+  command.add_flag("--hashes-ingress-port", config.hashes_ingress_port,
+                   "Choose servers by another hash while a filter is in the path");
   add_number("--max-duration-s", flags->max_duration_s, 86'400, "Time after which the router exits");
   CLI::Option* tun = command.add_option("--tun", config.tun_name, "Name of a TUN device to create");
   command.add_option("--tun-prefix", flags->tun_prefixes, "Clients behind the TUN device")->needs(tun);

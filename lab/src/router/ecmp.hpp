@@ -21,6 +21,10 @@ SYNTICK_INLINE uint64_t hash_tuple(const Flow& flow) {
 inline uint32_t select_server(uint64_t tuple_hash, uint32_t server_count) {
   return scale_to_range(static_cast<uint32_t>(tuple_hash >> 32), server_count);
 }
+// Seed 0 leaves the hash as it is.
+inline uint64_t reseed_hash(uint64_t tuple_hash, uint32_t seed) {
+  return seed == 0 ? tuple_hash : mix_bits(tuple_hash + seed);
+}
 inline uint32_t select_filter(uint64_t tuple_hash, uint32_t filter_count) {
   return scale_to_range(static_cast<uint32_t>(tuple_hash), filter_count);
 }

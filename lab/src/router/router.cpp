@@ -67,6 +67,15 @@ void Router::set_inserted(uint32_t filter_index, bool is_inserted) {
       InsertedFilter{FilterProbe(config_.listen_address, endpoint, timeout_ns), count_batches(filter_index)});
 }
 
+void Router::set_server_active(uint32_t server_index, bool is_active) {
+  get_next_hop(Role::kServer, server_index);  // checks the index
+  if (is_active) {
+    withdrawn_servers_.erase(server_index);
+  } else {
+    withdrawn_servers_.insert(server_index);
+  }
+}
+
 void Router::set_partitioned(Role role, uint32_t index, bool is_partitioned) {
   get_next_hop(role, index).is_partitioned = is_partitioned;
   has_changes_ = true;
@@ -89,7 +98,11 @@ std::vector<PathChange> Router::apply_routes() {
   for (const auto& [index, filter] : inserted_filters_) {
     if (filter.is_alive) path.push_back(index);
   }
-  if (!std::exchange(has_changes_, false) && path == routes_.path) return {};
+  ServerGroup group{{}, 2 * rehash_count_ + (config_.hashes_ingress_port && !path.empty() ? 1 : 0)};
+  for (uint32_t index = 0; index < routes_.servers.size(); ++index) {
+    if (!withdrawn_servers_.contains(index)) group.indexes.push_back(index);
+  }
+  if (!std::exchange(has_changes_, false) && path == routes_.path && group == routes_.server_group) return {};
 
   std::vector<PathChange> changes;
   for (uint32_t index = 0; index < kMaxFilters; ++index) {
@@ -97,6 +110,7 @@ std::vector<PathChange> Router::apply_routes() {
     if (is_in_path != std::ranges::binary_search(routes_.path, index)) changes.push_back({index, is_in_path});
   }
   routes_.path = path;
+  routes_.server_group = group;
   const uint64_t old_version = routes_version_++;
   for (const Mailbox& mailbox : mailboxes_) mailbox.wake_owner();
   for (const WorkerThread& thread : threads_) thread.applied_version.wait(old_version);

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "router/filter_probe.hpp"
@@ -18,6 +19,7 @@ struct RouterConfig {
   uint32_t worker_count = 1;
   uint32_t filter_port_count = 1;  // of each worker
   int64_t failover_ms = 300;
+  bool hashes_ingress_port = false;  // servers are chosen by another hash while a filter is in the path
   std::string tun_name;
 };
 
@@ -35,6 +37,8 @@ class Router {
 
   void set_endpoints(Role role, const std::vector<Endpoint>& endpoints);
   void set_inserted(uint32_t filter_index, bool is_inserted);
+  void set_server_active(uint32_t server_index, bool is_active);
+  void change_hash_seed() { ++rehash_count_; }
   void set_partitioned(Role role, uint32_t index, bool is_partitioned);
   // Call about every kProbeIntervalNs while has_inserted_filter().
   void probe_filters(int64_t monotonic_ns);
@@ -42,6 +46,7 @@ class Router {
   std::vector<PathChange> apply_routes();
 
   bool has_inserted_filter() const { return !inserted_filters_.empty(); }
+  const ServerGroup& get_server_group() const { return routes_.server_group; }
   std::vector<Endpoint> get_edge_endpoints() const;
   std::map<std::string, uint64_t> read_counters() const;
 
@@ -67,6 +72,8 @@ class Router {
   std::optional<TunDevice> tun_;
   std::vector<Mailbox> mailboxes_;
   std::map<uint32_t, InsertedFilter> inserted_filters_;
+  std::set<uint32_t> withdrawn_servers_;
+  uint32_t rehash_count_ = 0;
   // Workers read routes_ only during apply_routes(), between the version's change and their confirmation.
   Routes routes_;
   bool has_changes_ = false;

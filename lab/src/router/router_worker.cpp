@@ -193,20 +193,18 @@ void RouterWorker::send_to_filters(std::span<const PacketView> packets) {
 }
 
 SYNTICK_INLINE void RouterWorker::send_to_own_server(PacketView packet) {
-  if (routes_.servers.empty()) return counters_.unroutable.add();
-  const uint32_t index =
-      select_server(hash_inbound_packet(packet), static_cast<uint32_t>(routes_.servers.size()));
+  if (routes_.server_group.indexes.empty()) return counters_.unroutable.add();
+  const uint32_t index = routes_.server_group.select_index(hash_inbound_packet(packet));
   if (routes_.servers[index].is_partitioned) return counters_.partitioned.add();
   server_side_.writer.forward_packet(index, packet);
   counters_.to_servers.add();
 }
 
 void RouterWorker::send_to_servers(std::span<const PacketView> packets) {
-  const auto server_count = static_cast<uint32_t>(routes_.servers.size());
-  if (server_count == 0) return counters_.unroutable.add(packets.size());
+  if (routes_.server_group.indexes.empty()) return counters_.unroutable.add(packets.size());
   const auto worker_count = static_cast<uint32_t>(mailboxes_.size());
   for (const PacketView packet : packets) {
-    const uint32_t index = select_server(hash_inbound_packet(packet), server_count);
+    const uint32_t index = routes_.server_group.select_index(hash_inbound_packet(packet));
     owner_groups_.add_packet(index % worker_count, packet);
   }
   owner_groups_.drain_groups([&](uint32_t owner, std::span<const PacketView> group) {

@@ -5,6 +5,7 @@
 
 #include "base/endpoint.hpp"
 #include "packet/service_set.hpp"
+#include "router/ecmp.hpp"
 #include "tunnel/framing.hpp"
 
 namespace syntick::lab {
@@ -28,7 +29,20 @@ struct NextHop {
   bool is_partitioned = false;
 };
 
+// The servers that receive inbound traffic, by plain ECMP: any change moves most flows.
+struct ServerGroup {
+  std::vector<uint32_t> indexes;
+  uint32_t hash_seed = 0;
+
+  // `indexes` must not be empty.
+  uint32_t select_index(uint64_t tuple_hash) const {
+    return indexes[select_server(reseed_hash(tuple_hash, hash_seed), static_cast<uint32_t>(indexes.size()))];
+  }
+  bool operator==(const ServerGroup&) const = default;
+};
+
 struct Routes {
+  ServerGroup server_group;
   std::vector<NextHop> servers;
   std::vector<NextHop> filters;
   std::vector<NextHop> clients;
