@@ -18,6 +18,7 @@ class alignas(64) MemifSender {
  public:
   MemifSender(const MemifRing& ring, LinkAddresses addresses);
 
+  uint32_t get_capacity() const { return ring_.mask + 1; }
   // Reads the client's cache line only if fewer than `expected_count` slots are known to be free.
   uint32_t count_free_slots(uint32_t expected_count);
 

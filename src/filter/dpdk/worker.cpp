@@ -1,7 +1,5 @@
 #include "filter/dpdk/worker.hpp"
 
-#include <rte_cycles.h>
-
 #include <cstring>
 #include <utility>
 
@@ -13,10 +11,6 @@ namespace syntick {
 namespace {
 
 constexpr uint32_t kReplyCopySize = sizeof(SynAck<uint32_t, false>::words);
-// A transmit ring that is full for longer drops the rest of a batch.
-constexpr uint64_t kTransmitTimeoutUs = 50;
-
-uint8_t* get_data(rte_mbuf* frame) { return rte_pktmbuf_mtod(frame, uint8_t*); }
 
 // As find_ip_header(), without a branch on the address family, which an attacker would vary.
 SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, MacAddress mac_address) {
@@ -35,21 +29,19 @@ SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, Mac
 DpdkWorker::DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys,
                        HostLink* host_link)
     : index_(index),
-      port_id_(port.get_id()),
       mac_address_(port.get_mac_address()),
       filter_(filter),
       keys_(keys),
       host_link_(host_link) {
   filter.set_prefetch_queue(&prefetch_queue_);
-  for (const PortQueue queue : port.get_layout().list_worker_queues(index))
-    backlogs_.emplace_back(port_id_, queue, kBacklogSize);
+  for (const PortQueue queue : port.get_layout().list_worker_queues(index)) queues_.emplace_back(port, queue);
 }
 
 void DpdkWorker::run_loop(WorkerContext& context) {
   IdlePolicy idle_policy;
   while (context.continue_running()) {
     uint32_t frame_count = transmit_host_frames();
-    for (Backlog& backlog : backlogs_) frame_count += serve_queue(backlog);
+    for (FrameQueue& queue : queues_) frame_count += serve_queue(queue);
     if (frame_count != 0) {
       idle_policy.count_frames(frame_count);
     } else if (const int64_t sleep_ns = idle_policy.get_sleep_ns(get_monotonic_ns()); sleep_ns != 0) {
@@ -58,19 +50,16 @@ void DpdkWorker::run_loop(WorkerContext& context) {
   }
 }
 
-uint32_t DpdkWorker::serve_queue(Backlog& backlog) {
-  backlog.receive_frames();
-  if (backlog.get_size() == 0) return 0;
-  rte_mbuf* batch[kBatchSize];
-  const uint32_t count = backlog.take_frames(batch, kBatchSize);
+uint32_t DpdkWorker::serve_queue(FrameQueue& queue) {
+  const std::span<rte_mbuf*> frames = queue.receive_batch(prefetch_queue_);
+  const auto count = static_cast<uint32_t>(frames.size());
+  if (count == 0) return 0;
   counters_.received_frames.add(count);
   counters_.batches.add();
-  prefetch_frames(backlog, {batch, count});
   // A full ring drops SYNs for free, whereas shedding one costs half of answering it.
   filter_.update_load(get_monotonic_ns(), {});
-  filter_frames({batch, count}, backlog.get_queue().role);
-  prefetch_queue_.prefetch_frames(kBatchSize);
-  transmit_frames(backlog.get_queue().index);
+  filter_frames(frames, queue.get_role());
+  transmit_frames(queue);
   rte_pktmbuf_free_bulk(dropped_.frames, std::exchange(dropped_.count, 0));
   return count;
 }
@@ -78,20 +67,8 @@ uint32_t DpdkWorker::serve_queue(Backlog& backlog) {
 uint32_t DpdkWorker::transmit_host_frames() {
   if (index_ != 0 || host_link_ == nullptr) return 0;
   const uint32_t count = returned_.count = host_link_->take_frames(returned_.frames, kBatchSize);
-  transmit_frames(backlogs_.front().get_queue().index);
+  transmit_frames(queues_.front());
   return count;
-}
-
-// Prefetches the frames of `batch` that arrived after the last batch began, and queues those of the next.
-void DpdkWorker::prefetch_frames(Backlog& backlog, std::span<rte_mbuf*> batch) {
-  for (rte_mbuf* frame : batch.subspan(std::min<size_t>(backlog.prefetched_count, batch.size()))) {
-    const uint8_t* data = get_data(frame);
-    PrefetchQueue{&data, &data + 1}.prefetch_frames(1);
-  }
-  const uint32_t count = std::min(backlog.get_size(), kBatchSize);
-  for (uint32_t index = 0; index < count; ++index) next_frames_[index] = get_data(backlog.get_frame(index));
-  backlog.prefetched_count = count;
-  prefetch_queue_ = {next_frames_, next_frames_ + count};
 }
 
 void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
@@ -99,7 +76,7 @@ void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
   uint32_t packet_count = 0;
   const MacAddress mac_address = mac_address_;
   for (rte_mbuf* frame : frames) {
-    const uint8_t* data = get_data(frame);
+    const uint8_t* data = get_frame_data(frame);
     const uint32_t ip_offset = find_own_packet(data, frame->data_len, mac_address);
     if (ip_offset == 0) [[unlikely]] {
       pass_to_host(frame, role);
@@ -120,7 +97,7 @@ void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
     if (outcome == Outcome::kOtherTraffic && !is_for_service(packets[index])) {
       pass_to_host(frames[index], role);
     } else if (get_verdict(outcome) == Verdict::kPass) {
-      swap_mac_addresses(get_data(frames[index]));
+      swap_mac_addresses(get_frame_data(frames[index]));
       returned_.frames[returned_count++] = frames[index];
     } else {
       dropped_.frames[dropped_count++] = frames[index];
@@ -128,7 +105,7 @@ void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
   }
   visit_outcomes(result.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
     rte_mbuf* frame = frames[index];
-    uint8_t* data = get_data(frame);
+    uint8_t* data = get_frame_data(frame);
     const auto ip_offset = static_cast<uint32_t>(packets[index].data - data);
     swap_mac_addresses(data);
     std::memcpy(data + ip_offset, result.replies[index], kReplyCopySize);
@@ -157,18 +134,9 @@ void DpdkWorker::pass_to_host(rte_mbuf* frame, QueueRole role) {
   rte_pktmbuf_free(frame);
 }
 
-void DpdkWorker::transmit_frames(uint16_t queue_index) {
-  const uint32_t count = std::exchange(returned_.count, 0);
-  if (count == 0) return;
-  rte_mbuf** const frames = returned_.frames;
-  uint32_t sent_count = rte_eth_tx_burst(port_id_, queue_index, frames, count);
-  if (sent_count == count) [[likely]]
-    return;
-  const uint64_t deadline = rte_rdtsc() + rte_get_tsc_hz() * kTransmitTimeoutUs / 1'000'000;
-  while (sent_count < count && rte_rdtsc() < deadline)
-    sent_count += rte_eth_tx_burst(port_id_, queue_index, frames + sent_count, count - sent_count);
-  counters_.transmit_drops.add(count - sent_count);
-  rte_pktmbuf_free_bulk(frames + sent_count, count - sent_count);
+void DpdkWorker::transmit_frames(FrameQueue& queue) {
+  counters_.transmit_drops.add(
+      queue.transmit_frames({returned_.frames, std::exchange(returned_.count, 0)}, prefetch_queue_));
 }
 
 }  // namespace syntick

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "filter/dpdk/backlog.hpp"
+#include "filter/dpdk/frame_queue.hpp"
 #include "filter/dpdk/host_link.hpp"
 #include "filter/dpdk/port.hpp"
 #include "filter/filter.hpp"
@@ -24,10 +24,8 @@ struct DpdkCounters {
 
 class alignas(64) DpdkWorker {
  public:
-  static constexpr uint32_t kBatchSize = 128;
-  static constexpr uint32_t kBacklogSize = 2 * kBatchSize;
   // Of one queue's mempool.
-  static constexpr uint32_t kMaxHeldFrameCount = kBacklogSize + kBatchSize + HostLink::kRingSize;
+  static constexpr uint32_t kMaxHeldFrameCount = FrameQueue::kMaxHeldFrameCount + HostLink::kRingSize;
 
   // Without `host_link`, frames for the host are dropped.
   DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys, HostLink* host_link);
@@ -37,28 +35,27 @@ class alignas(64) DpdkWorker {
   const DpdkCounters& get_counters() const { return counters_; }
 
  private:
+  static constexpr uint32_t kBatchSize = FrameQueue::kBatchSize;
+
   struct FrameList {
     rte_mbuf* frames[kBatchSize];
     uint32_t count = 0;
   };
 
   // Both return the number of frames.
-  uint32_t serve_queue(Backlog& backlog);
+  uint32_t serve_queue(FrameQueue& queue);
   uint32_t transmit_host_frames();
-  void prefetch_frames(Backlog& backlog, std::span<rte_mbuf*> batch);
   void filter_frames(std::span<rte_mbuf*> frames, QueueRole role);
   bool is_for_service(PacketView packet) const;
   void pass_to_host(rte_mbuf* frame, QueueRole role);
-  void transmit_frames(uint16_t queue_index);
+  void transmit_frames(FrameQueue& queue);
 
   const uint16_t index_;
-  const uint16_t port_id_;
   const MacAddress mac_address_;
   Filter& filter_;
   KeyReader keys_;
   HostLink* const host_link_;
-  std::vector<Backlog> backlogs_;  // by priority
-  const uint8_t* next_frames_[kBatchSize]{};
+  std::vector<FrameQueue> queues_;  // by priority
   PrefetchQueue prefetch_queue_;
   FrameList returned_{};
   FrameList dropped_{};

@@ -1,0 +1,1 @@
+syntick_add_executable(bench-dpdk-reflector syntick_filter_dpdk)

@@ -1,0 +1,52 @@
+// The least that a DPDK responder can do: it swaps each frame's MAC addresses and returns it. It has the
+// filter's port, memory, batches and prefetching, and none of its other queues.
+#include <fmt/core.h>
+
+#include "base/clock.hpp"
+#include "filter/dpdk/idle_policy.hpp"
+#include "filter/dpdk/worker.hpp"
+
+namespace syntick::bench {
+namespace {
+
+constexpr int64_t kMaxDurationNs = 3600 * kNanosecondsPerSecond;
+
+void run_reflector(const std::string& device, int cpu) {
+  const EalConfig eal{.device = {device}};
+  const PortConfig config{.layout = {.is_steered = false},
+                          .held_frame_count = DpdkWorker::kMaxHeldFrameCount};
+  initialize_eal(eal, config.get_memory_size());
+  const DpdkPort port(eal.device.get_name(), config);
+  std::jthread([&] {
+    register_eal_thread(cpu);
+    FrameQueue queue(port, {0, QueueRole::kSyns});
+    PrefetchQueue prefetches;
+    IdlePolicy idle_policy;
+    for (const int64_t end_ns = get_monotonic_ns() + kMaxDurationNs;;) {
+      const std::span<rte_mbuf*> frames = queue.receive_batch(prefetches);
+      idle_policy.count_frames(frames.size());
+      if (frames.empty()) {
+        const int64_t now_ns = get_monotonic_ns();
+        if (now_ns > end_ns) return;
+        std::this_thread::sleep_for(std::chrono::nanoseconds(idle_policy.get_sleep_ns(now_ns)));
+        continue;
+      }
+      for (rte_mbuf* frame : frames) {
+        prefetches.prefetch_frames(1);
+        swap_mac_addresses(get_frame_data(frame));
+      }
+      queue.transmit_frames(frames, prefetches);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace syntick::bench
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count != 3) throw std::runtime_error("usage: bench-dpdk-reflector DEVICE CPU");
+  syntick::bench::run_reflector(arguments[1], std::stoi(arguments[2]));
+} catch (const std::exception& error) {
+  fmt::print(stderr, "bench-dpdk-reflector: {}\n", error.what());
+  return 1;
+}

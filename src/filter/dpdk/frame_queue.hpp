@@ -1,0 +1,46 @@
+// A receive queue and the transmit queue of the same index. It receives one batch ahead, so that a worker can
+// prefetch that batch while it processes the current one (journal/dpdk-speed.md).
+#pragma once
+
+#include <rte_ethdev.h>
+
+#include <span>
+
+#include "filter/dpdk/port.hpp"
+#include "responder/lanes/prefetch_queue.hpp"
+
+namespace syntick {
+
+inline uint8_t* get_frame_data(rte_mbuf* frame) { return rte_pktmbuf_mtod(frame, uint8_t*); }
+
+class FrameQueue {
+ public:
+  static constexpr uint32_t kBatchSize = 128;
+  static constexpr uint32_t kMaxHeldFrameCount = 2 * kBatchSize;
+
+  FrameQueue(const DpdkPort& port, PortQueue queue) : port_id_(port.get_id()), queue_(queue) {}
+
+  // The caller owns the frames, and may reorder the array until the next call. Sets `prefetches` to the
+  // memory that the next batch will need.
+  std::span<rte_mbuf*> receive_batch(PrefetchQueue& prefetches);
+  // Finishes `prefetches`. Frees the frames for which the ring has no room, and returns their number.
+  uint32_t transmit_frames(std::span<rte_mbuf*> frames, PrefetchQueue& prefetches);
+
+  QueueRole get_role() const { return queue_.role; }
+
+ private:
+  struct Batch {
+    rte_mbuf* frames[kBatchSize];
+    uint32_t count = 0;
+  };
+
+  void fill_batch(Batch& batch, PrefetchQueue& prefetches);
+
+  uint16_t port_id_;
+  PortQueue queue_;
+  uint32_t next_index_ = 0;  // in `batches_`
+  Batch batches_[2]{};
+  const uint8_t* prefetch_addresses_[kBatchSize]{};
+};
+
+}  // namespace syntick
