@@ -14,8 +14,8 @@ CRITERION_REASONS = {
 }
 
 
-def _find_event_reason(event: Event, is_stock: bool) -> str | None:
-    if event.action == "limit_cpu":
+def _find_event_reason(scenario: Scenario, event: Event, is_stock: bool) -> str | None:
+    if event.action == "limit_cpu" and event.role and scenario.is_in_kernel(event.role):
         return "packets are processed in the kernel, which a limit on the process does not slow"
     is_host_event = event.role == "server" and event.action in ("partition", "heal", "destroy")
     if is_stock and not is_host_event and event.action != "rehash":
@@ -49,7 +49,7 @@ def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario
 
     scenario.event = []
     for event in original.event:
-        if reason := _find_event_reason(event, is_stock):
+        if reason := _find_event_reason(scenario, event, is_stock):
             notes.append(f"{event.format_label()} at {event.at_s:g} s: {reason}")
         else:
             scenario.event.append(event)

@@ -12,11 +12,11 @@ from runner.machine import MachineRun
 from runner.placement import load_inventory
 from runner.records import RunSettings
 from runner.run import judge_directories, run_locally
-from runner.scenario import NodeKind, Scenario, ServerKind
+from runner.scenario import FilterKind, NodeKind, Scenario, ServerKind
 from runner.schema import require
 
 USAGE = """
-  lab/run SCENARIO --output DIR [--nodes KIND] [--servers KIND] [--scale F] [--set KEY=VALUE]... [...]
+  lab/run SCENARIO --output DIR [--nodes KIND] [--filters KIND] [--scale F] [--set KEY=VALUE]... [...]
   lab/run SCENARIO --output DIR --inventory FILE --machine NAME --start-time T --keyrings DIR [...]
   lab/run --make-keyrings DIR
   lab/run --judge DIR... --output DIR"""
@@ -45,6 +45,9 @@ def _parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--servers", choices=get_args(ServerKind), help="what the Linux servers run (default: syntick)"
+    )
+    parser.add_argument(
+        "--filters", choices=get_args(FilterKind), help="dpdk runs syntick-dpdk on memif (default: xdp)"
     )
     parser.add_argument(
         "--scale", type=parse_scale, default=1, metavar="F", help="multiplies rates and counts"
@@ -94,7 +97,7 @@ def _run_command() -> int:
         return 0
     if arguments.judge:
         return EXIT_CODES[judge_directories(arguments.judge, arguments.output).verdict]
-    for key in ("nodes", "servers", "packets_per_datagram"):
+    for key in ("nodes", "servers", "filters", "packets_per_datagram"):
         if (value := getattr(arguments, key)) is not None:
             arguments.set.append(f"lab.{key}={value!r}")
     scenario = scale_scenario(load_scenario(arguments.scenario, arguments.set), arguments.scale)

@@ -9,10 +9,12 @@ from harness.errors import LabError
 from harness.supervisor import START_TIMEOUT_S, Supervisor
 from harness.testbed import Testbed
 from runner.clock import NodeClock, RunClock
+from runner.dpdk_filter import DpdkFilter, MemifGateway
 from runner.keyrings import MasterKeyring
 from runner.linux_node import LinuxNode
 from runner.nodes import Node
 from runner.peer_network import PeerNetwork, get_peer_address
+from runner.pinning import DpdkCpus
 from runner.placement import Machine, NodePlacement, place_nodes
 from runner.records import MachineRecord, NodeSample, NodeTotals, flatten_counters
 from runner.scenario import Event, Role
@@ -38,6 +40,7 @@ class LocalFleet:
         supervisor: Supervisor,
         clock: RunClock,
         master: MasterKeyring,
+        dpdk_cpus: DpdkCpus,
     ) -> None:
         self._record = record
         self._scenario = record.settings.scenario
@@ -45,6 +48,7 @@ class LocalFleet:
         self._supervisor = supervisor
         self._clock = clock
         self._master = master
+        self._dpdk_cpus = dpdk_cpus
         self._placements = place_nodes(record.settings.inventory)
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_OPERATIONS)
         self._totals_by_pid: dict[int, NodeTotals] = {}
@@ -55,6 +59,8 @@ class LocalFleet:
         }
         self.linux_nodes = [node for node in self.nodes.values() if isinstance(node, LinuxNode)]
         self._peer_network: PeerNetwork | None = None
+        self._dpdk_filters = [node for node in self.nodes.values() if isinstance(node, DpdkFilter)]
+        self.memif_gateway = MemifGateway(record, machine, clock, dpdk_cpus) if self._dpdk_filters else None
         self.old_secret_filter: Node | None = None
         if machine.client_workers and self._scenario.has_probe("old_secret"):
             any_port = machine.format_endpoint(0)
@@ -70,6 +76,8 @@ class LocalFleet:
             await node.start_host(self._supervisor, resources)
             if self._peer_network and node.role == "server":
                 self._peer_network.connect_server(node.index, node.host)
+        if self.memif_gateway:
+            await self.memif_gateway.start(self._supervisor, resources, self._dpdk_filters)
         await self.start_nodes(self.nodes.values())
         endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
         if self.old_secret_filter:
@@ -110,6 +118,7 @@ class LocalFleet:
     async def sample_nodes(self, nodes: Iterable[Node] | None = None) -> None:
         nodes = list(self.nodes.values() if nodes is None else nodes)
         await asyncio.gather(
+            *([self.memif_gateway.take_sample()] if self.memif_gateway else []),
             *(self._sample_daemon(node) for node in nodes if node.has_daemon),
             *(self._sample_host(node) for node in nodes if isinstance(node, LinuxNode)),
         )
@@ -163,8 +172,9 @@ class LocalFleet:
             for event in self._scenario.event
         )
         offset_ms = self._scenario.fleet.get_clock_offset_ms(*key)
-        name, is_linux = f"{placement.role}-{placement.index}", self._scenario.lab.nodes == "linux"
-        return self._make_node(name, placement, offset_ms, not has_fractional_step, is_linux)
+        name, is_linux = f"{placement.role}-{placement.index}", self._scenario.is_in_kernel(placement.role)
+        is_dpdk = placement.role == "filter" and self._scenario.lab.filters == "dpdk"
+        return self._make_node(name, placement, offset_ms, not has_fractional_step, is_linux, is_dpdk)
 
     def _make_node(
         self,
@@ -173,6 +183,7 @@ class LocalFleet:
         offset_ms: float,
         is_clock_cached: bool,
         is_linux: bool = False,
+        is_dpdk: bool = False,
     ) -> Node:
         fleet, settings = self._scenario.fleet, self._record.settings
         options: dict[str, object] = {"service": fleet.service_endpoints}
@@ -200,6 +211,9 @@ class LocalFleet:
         source = self._master.make_source(name)
         if is_linux:
             return LinuxNode(name, placement, options, clock, source, settings, self._machine)
+        if is_dpdk:
+            lab = self._scenario.lab
+            return DpdkFilter(name, placement, options, clock, source, lab, self._dpdk_cpus.filter)
         options["tunnel-peer"] = sorted({machine.address for machine in settings.inventory.machine})
         options["datagrams-per-send"] = self._scenario.lab.datagrams_per_send
         return Node(name, placement, options, clock, source)

@@ -4,6 +4,7 @@ from html import escape
 
 from runner.plot import render_plot
 from runner.report import PHASE_HEADING, Report, format_title, list_key_figures, list_phase_figures
+from runner.time_breakdown import list_breakdown_rows
 
 STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 60rem;
@@ -55,6 +56,13 @@ def render_html_report(report: Report) -> str:
             ),
             _render_table("Figures", (map(escape, row) for row in list_key_figures(report).items())),
             _render_table(PHASE_HEADING, (map(escape, row) for row in list_phase_figures(report).items())),
+            *(
+                _render_table(
+                    f"Where the time goes: {escape(phase.name)}",
+                    (map(escape, row) for row in list_breakdown_rows(phase.breakdown).items()),
+                )
+                for phase in report.figures.phases
+            ),
             _render_table(
                 "Not applicable",
                 (map(escape, note.split(": ", 1)) for note in report.settings.not_applicable),

@@ -16,6 +16,7 @@ from runner.figures import (
 )
 from runner.leaks import count_leaked_syns, has_protected_interval
 from runner.membership import MIN_SHARE, count_accepts, list_intervals
+from runner.memif_flood import MemifFlood, measure_memif_flood
 from runner.outages import list_faults
 from runner.phases import PhaseFigures, measure_phase
 from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
@@ -39,7 +40,7 @@ MIN_PROBE_SYN_ACK_SHARE = 0.99
 # P6 is exercised by this many SYNs, which must add less than one byte each to a filter's memory.
 MIN_STATELESS_SYN_COUNT = 1_000_000
 # Stolen CPU time may cost time, but excuses none of these.
-SAFETY_CHECK_NAMES = ("broken sessions", "half-accepted connections", "forged accepts")
+SAFETY_CHECK_NAMES = ("broken sessions", "half-accepted connections", "forged accepts", "wrong replies")
 PATH_ACTIONS = ("insert", "remove", "kill", "destroy", "pause", "partition")
 
 
@@ -78,6 +79,7 @@ class Figures:
     established_sockets: int
     stolen_shares: dict[str, float]
     phases: list[PhaseFigures]
+    memif_flood: MemifFlood | None
 
 
 @dataclass
@@ -108,6 +110,7 @@ def judge_run(analysis: Analysis) -> Judgement:
         count_established_sockets(results),
         measure_stolen_shares(results),
         [measure_phase(analysis, phase) for phase in scenario.phase],
+        measure_memif_flood(results),
     )
     crashes = [crash for machine in results.machines for crash in machine.node_crashes]
     checks = [
@@ -118,6 +121,7 @@ def judge_run(analysis: Analysis) -> Judgement:
         *_check_counts(scenario, figures),
         *_check_leaks(results, figures.leaked_syns),
         *_check_answered_capacity(results),
+        *_check_memif_flood(scenario, figures.memif_flood),
         *_check_costs(scenario, figures),
         *(_check_probe(scenario, index, counts) for index, counts in enumerate(figures.probes)),
         *_check_rotations(results),
@@ -279,6 +283,12 @@ def _check_answered_capacity(results: Results) -> Iterator[Check]:
     yield from _check_share("answered share of capacity", share, results.scenario.pass_.min_answered_capacity)
 
 
+def _check_memif_flood(scenario: Scenario, flood: MemifFlood | None) -> Iterator[Check]:
+    if flood:
+        yield from _check_share("flood answered", flood.answered_share, scenario.pass_.min_flood_answered)
+        yield from _check_maximum("wrong replies", flood.wrong_replies, 0)
+
+
 def _check_costs(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     criteria = scenario.pass_
     yield from _check_maximum(
@@ -351,7 +361,7 @@ def _check_memory(results: Results) -> Iterator[Check]:
     """Evidence for P6. It is no pass criterion, because a scenario cannot set its limit."""
     syn_count, growth_bytes = measure_memory_growth(results)
     # On a Linux node, any state would be in the kernel.
-    if results.scenario.lab.nodes == "simulated" and syn_count >= MIN_STATELESS_SYN_COUNT:
+    if not results.scenario.is_in_kernel("filter") and syn_count >= MIN_STATELESS_SYN_COUNT:
         detail = f"{growth_bytes:,} bytes over {syn_count:,} SYNs"
         yield Check("filter memory growth", growth_bytes < syn_count, detail, ("P6",))
 

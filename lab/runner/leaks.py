@@ -25,7 +25,7 @@ def _list_inserted_intervals(results: Results, filter_index: int) -> list[tuple[
     intervals = []
     start_s = math.inf
     removing_actions = {"remove", "destroy"}
-    if results.scenario.lab.nodes == "simulated":
+    if results.scenario.has_tunnel_filters():
         removing_actions |= {"kill", "restart"}
     for event, applied_s in results.list_events():
         if ("filter", filter_index) in event.get_nodes():
@@ -66,7 +66,7 @@ def list_unprotected_intervals(results: Results) -> list[tuple[float, float]]:
         and fault.index == restart.index
         and fault.start_s <= restart.start_s < fault.end_s
     ]
-    if results.scenario.lab.nodes == "linux":
+    if results.scenario.is_in_kernel("filter"):
         intervals += [
             (fault.start_s + MIN_FILTER_LEASE_S, fault.end_s + SOURCE_READ_DELAY_S)
             for fault in list_faults(results, *PROCESS_ACTIONS)

@@ -58,6 +58,7 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
         scenario.lab.servers == "syntick" or scenario.lab.nodes == "linux",
         f"--servers {scenario.lab.servers} needs --nodes linux",
     )
+    _check_filters(scenario)
     return scenario
 
 
@@ -76,12 +77,13 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
             setattr(scenario.fleet, name, scale_count(limit))
     for flood in scenario.flood:
         flood.rate_pps *= factor
+    scenario.lab.max_server_flood_pps = scale_count(scenario.lab.max_server_flood_pps)
     for probe in scenario.probe:
         probe.count = scale_count(probe.count, MIN_SCALED_PROBE_COUNT)
     for event in scenario.event:
         if event.action == "limit_cpu" and event.value:
             event.value = max(event.value * factor, min(event.value, MIN_SCALED_CORES))
-    for name in ("router_workers", "flood_workers", "client_workers"):
+    for name in ("router_workers", "flood_workers", "memif_workers", "client_workers"):
         if worker_count := getattr(scenario.lab, name):
             setattr(scenario.lab, name, scale_count(worker_count))
     if scenario.lab.pin_workers and factor < 1:  # a scaled-down run is for a small or shared machine
@@ -113,6 +115,22 @@ def _apply_override(document: dict[str, Any], override: str) -> None:
         raise InputError(
             f"--set {override}: expected KEY=TOML_VALUE, such as fleet.servers=4 ({error})"
         ) from error
+
+
+def _check_filters(scenario: Scenario) -> None:
+    fleet, is_dpdk = scenario.fleet, scenario.lab.filters == "dpdk"
+    require(
+        fleet.spare_filters < max(1, fleet.filters),
+        f"fleet.spare_filters is {fleet.spare_filters}; it must be below fleet.filters, {fleet.filters}",
+    )
+    require(not is_dpdk or fleet.filters, "--filters dpdk needs a positive fleet.filters")
+    require(
+        not is_dpdk or not any(flood.capacity_multiple for flood in scenario.flood),
+        "capacity_multiple does not apply to --filters dpdk; set rate_pps",
+    )
+    require(
+        is_dpdk or scenario.pass_.min_flood_answered is None, "pass.min_flood_answered needs --filters dpdk"
+    )
 
 
 def _check_prefix(text: str, key: str) -> int:

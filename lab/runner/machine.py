@@ -14,7 +14,7 @@ from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import CorePinner, pin_filter_threads, pin_queues
+from runner.pinning import CorePinner, pin_filter_threads, pin_queues, reserve_dpdk_cpus
 from runner.placement import Machine
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
@@ -64,7 +64,7 @@ class MachineRun:
             master = MasterKeyring(state_directory, self._shared_keyrings or state_directory, self._clock)
             asyncio.run(self._supervise(master))
         finally:
-            os.sched_setaffinity(0, cores)  # CorePinner narrows it
+            os.sched_setaffinity(0, cores)  # pinning narrows it
             shutil.rmtree(state_directory)
         self._record.start_time = self._clock.start_time
         write_machine_record(self._record, self._directory)
@@ -82,7 +82,8 @@ class MachineRun:
 
     async def _run_scenario(self, master: MasterKeyring, resources: contextlib.ExitStack) -> None:
         record, supervisor, clock = self._record, self._supervisor, self._clock
-        fleet = LocalFleet(record, self._machine, supervisor, clock, master)
+        dpdk_cpus = reserve_dpdk_cpus(self._machine, self._scenario)
+        fleet = LocalFleet(record, self._machine, supervisor, clock, master, dpdk_cpus)
         traffic = Traffic(record, self._machine, supervisor, clock, self._directory)
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start(resources)
@@ -101,6 +102,7 @@ class MachineRun:
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:
             monitor_task = tasks.create_task(monitor.run())
+            phase_task = tasks.create_task(monitor.sample_phases())
             announcements_task = tasks.create_task(timeline.announcements.run())
             await timeline.run()
             await traffic.wait_until_finished()
@@ -108,6 +110,7 @@ class MachineRun:
             if len(record.settings.inventory.machine) > 1 and fleet.nodes:
                 await self._wait_for_remote_clients()
             monitor_task.cancel()
+            phase_task.cancel()
             announcements_task.cancel()
         await monitor.take_samples()
 

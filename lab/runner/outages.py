@@ -53,8 +53,9 @@ def list_faults(results: Results, *actions: Action) -> list[Fault]:
 
 def list_outages(results: Results) -> list[Fault]:
     """The faults that stop a node's packets. A Linux node's process is not in the data path."""
-    process_actions = PROCESS_ACTIONS if results.scenario.lab.nodes == "simulated" else ()
-    return list_faults(results, "partition", "destroy", *process_actions)
+    faults = list_faults(results, "partition", "destroy", *PROCESS_ACTIONS)
+    is_in_kernel = results.scenario.is_in_kernel
+    return [fault for fault in faults if fault.action not in PROCESS_ACTIONS or not is_in_kernel(fault.role)]
 
 
 def list_server_losses(results: Results) -> list[Fault]:

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness.host import get_usable_core_count
@@ -16,8 +17,28 @@ from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 # A pinned worker cannot leave a core that another program uses, so by default a light load is not pinned.
 MIN_ROUTER_WORKERS = 3
 MIN_SHARED_CORE_COUNT = 4
+MIN_PINNED_MEMIF_RATE = 1_000_000
 # Makes the scheduler move other programs' threads off a queue's CPU.
 QUEUE_NICENESS = -10
+
+
+@dataclass
+class DpdkCpus:
+    """One for each worker, or none if they are not pinned. All filters share theirs."""
+
+    filter: list[int] = field(default_factory=list)
+    gateway: list[int] = field(default_factory=list)
+
+
+def reserve_dpdk_cpus(machine: Machine, scenario: Scenario) -> DpdkCpus:
+    """Confines the runner, and so whatever it starts, to the CPUs that the polling workers leave."""
+    setting, count = scenario.lab.pin_workers, machine.filter_workers + machine.memif_workers
+    is_enabled = scenario.get_peak_flood_rate() >= MIN_PINNED_MEMIF_RATE if setting is None else setting
+    if not machine.memif_workers or not is_enabled or count >= get_usable_core_count():
+        return DpdkCpus()
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cpus[:-count])
+    return DpdkCpus(cpus[-machine.filter_workers:], cpus[-count:-machine.filter_workers])
 
 
 def _list_threads(process: Process) -> list[int]:
@@ -60,6 +81,7 @@ class CorePinner:
     def __init__(self, machine: Machine, scenario: Scenario) -> None:
         setting = scenario.lab.pin_workers
         self._is_enabled = machine.router_workers >= MIN_ROUTER_WORKERS if setting is None else setting
+        self._is_enabled &= not machine.memif_workers  # reserve_dpdk_cpus() has done it
         self._pins_filters = estimate_peak_cores(scenario).filter >= MIN_PINNED_FILTER_CORES
         self._cores_by_name: dict[str, list[int]] = {}
 

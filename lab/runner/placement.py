@@ -24,6 +24,7 @@ class Machine:
     router_workers: PositiveCount = 1
     flood_workers: Count = 0
     client_workers: Count = 0
+    memif_workers: Count = 0
 
     def get_node_count(self, role: Role) -> int:
         return self.servers if role == "server" else self.filters
@@ -60,6 +61,7 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
         router_workers=counts.router,
         flood_workers=counts.flood,
         client_workers=counts.clients,
+        memif_workers=counts.memif,
     )
     return Inventory([machine])
 
@@ -109,6 +111,7 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
         require(
             placed_count == expected_count, f"{placed_count} {role}s, but the scenario has {expected_count}"
         )
+    require(scenario.lab.filters != "dpdk", "--filters dpdk needs a single machine")
     require(any(machine.client_workers for machine in machines), "no machine has client_workers")
     require(
         not scenario.flood or any(machine.flood_workers for machine in machines),

@@ -2,15 +2,17 @@
 import asyncio
 import collections
 import itertools
+import os
 
 import numpy
 
 from harness.host import read_stolen_seconds
 from harness.supervisor import Supervisor, read_cpu_clock
 from runner.clock import RunClock
+from runner.cpu_times import read_cpu_times
 from runner.fleet import LocalFleet
-from runner.records import MachineRecord, UsageSample
-from runner.series import compute_counter_rates, compute_node_rates, format_count
+from runner.records import CpuTimeSample, MachineRecord, UsageSample
+from runner.series import compute_counter_rates, compute_flood_rates, compute_node_rates, format_count
 from runner.traffic import Traffic
 
 COLUMNS = ("time", "flood/s", "filter SYN/s", "server SYN/s", "attempts/s", "answered/s", "failed", "broken")
@@ -52,7 +54,23 @@ class Monitor:
             if second:
                 print(self._format_progress(second, sample_offsets[0]), flush=True)
 
+    async def sample_phases(self) -> None:
+        """Reading every thread's times takes too long to do each second."""
+        phases = self._record.settings.scenario.phase
+        for time_s in sorted({time_s for phase in phases for time_s in phase.interval_s}):
+            await self._clock.sleep_until(time_s)
+            pids = collections.defaultdict(list, runner=[os.getpid()])
+            for process in self._supervisor.processes:
+                # A filter's death would otherwise lower its role's totals.
+                pids[process.name if process.role == "filter" else process.role].append(process.pid)
+            for node in self._fleet.linux_nodes:
+                pids[f"{node.role} receive"] += node.receive_thread_ids
+            times = {role: read_cpu_times(role_pids) for role, role_pids in pids.items()}
+            self._record.cpu_time_samples.append(CpuTimeSample(self._clock.get_time_s(), times))
+
     async def take_samples(self) -> None:
+        if self._fleet.memif_gateway:  # first, because its rates change on whole seconds
+            await self._fleet.memif_gateway.take_sample()
         usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds())
         for process in self._supervisor.processes:
             role = process.role
@@ -69,7 +87,7 @@ class Monitor:
         edges_s = numpy.array([second - 1.0, second])
         samples = record.node_samples[first_sample_index:]
         rates = [
-            compute_counter_rates(record.flood_samples[-3:], "packets_sent", edges_s),
+            compute_flood_rates(record, edges_s),
             compute_node_rates(
                 (sample for sample in samples if sample.role == "filter"),
                 lambda sample: sample.syns_answered,

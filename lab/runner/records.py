@@ -52,6 +52,21 @@ class UsageSample:
 
 
 @dataclass
+class CpuTimes:
+    user_s: float = 0
+    kernel_s: float = 0
+    run_queue_s: float = 0
+
+
+@dataclass
+class CpuTimeSample:
+    """The totals of each role, at the start or the end of a phase."""
+
+    time_s: float
+    times: dict[str, CpuTimes]
+
+
+@dataclass
 class CounterSample:
     time_s: float
     counters: dict[str, float]
@@ -117,9 +132,11 @@ class MachineRecord:
     node_samples: list[NodeSample] = field(default_factory=list)
     node_totals: list[NodeTotals] = field(default_factory=list)
     usage_samples: list[UsageSample] = field(default_factory=list)
+    cpu_time_samples: list[CpuTimeSample] = field(default_factory=list)
     client_samples: list[CounterSample] = field(default_factory=list)
     flood_samples: list[CounterSample] = field(default_factory=list)
     router_samples: list[CounterSample] = field(default_factory=list)
+    memif_samples: list[CounterSample] = field(default_factory=list)
     flood_totals: list[FloodTotals] = field(default_factory=list)
     path_changes: list[PathChange] = field(default_factory=list)
     server_groups: list[ServerGroup] = field(default_factory=list)

@@ -15,7 +15,8 @@ from runner.records import Hardware, RunSettings
 from runner.resources import Transport, measure_transport
 from runner.results import Results
 from runner.schema import make_document
-from runner.series import compute_counter_rates, compute_node_rates, format_count
+from runner.series import compute_flood_rates, compute_node_rates, format_count
+from runner.time_breakdown import list_breakdown_rows
 
 PHASE_HEADING = "Phases (p99 / p99.9 / slowest, net of RTT, no sample omitted)"
 
@@ -66,9 +67,7 @@ def _make_time_series(analysis: Analysis) -> TimeSeries:
         groups = _split_by_second(records, is_selected & has_happened(excess_s), excess_s, second_count)
         return [compute_quantile_ms(group, 0.99) for group in groups]
 
-    flood_rates = [
-        compute_counter_rates(machine.flood_samples, "packets_sent", edges_s) for machine in results.machines
-    ]
+    flood_rates = [compute_flood_rates(machine, edges_s) for machine in results.machines]
     return TimeSeries(
         numpy.sum(flood_rates, axis=0).tolist(),
         compute_node_rates(
@@ -90,6 +89,7 @@ def make_report(results: Results) -> Report:
         "router": results.sum_router_counters(),
         "clients": results.sum_client_counters(),
         "flood": results.sum_flood_counters(),
+        "memif": results.sum_memif_counters(),
     }
     return Report(
         **vars(judge_run(analysis)),
@@ -117,10 +117,15 @@ def _format_tail(tail: Tail) -> str:
     return f"{quantiles} ms" + (f" ({tail.unanswered_count:,} unanswered)" if tail.unanswered_count else "")
 
 
+def _format_undelivered(rate: float) -> str:
+    return f", and the lab delivered {format_count(rate)}/s of them nowhere" if rate >= 1 else ""
+
+
 def list_phase_figures(report: Report) -> dict[str, str]:
     return {
         phase.name: f"{format_count(phase.forged_syn_acks_pps)} of {format_count(phase.flood_pps)} forged "
-        f"packets/s answered; {format_optional(phase.success, '.4%')} within 3 s, worst second "
+        f"packets/s answered{_format_undelivered(phase.undelivered_pps)}; "
+        f"{format_optional(phase.success, '.4%')} within 3 s, worst second "
         f"{format_optional(phase.worst_window_success, '.4%')}; handshakes {_format_tail(phase.handshakes)}; "
         f"session requests {_format_tail(phase.session_requests)}"
         for phase in report.figures.phases
@@ -141,6 +146,13 @@ def list_key_figures(report: Report) -> dict[str, str]:
         f"first SYN {format_optional(attempts.first_syn_success, '.4%')}; "
         f"worst second {format_optional(attempts.worst_window_success, '.4%')}",
     }
+    if flood := figures.memif_flood:
+        rows["flood on memif"] = (
+            f"{format_count(flood.offered)} SYNs: {format_count(flood.answered)} answered by filters, "
+            f"{format_count(flood.dropped_at_full_rings)} dropped at full rings (with "
+            f"{flood.router_frames_dropped:,} of the router's frames), {format_count(flood.sent_to_servers)} "
+            f"sent to the servers, {format_count(flood.undelivered)} that the lab could not deliver to them"
+        )
     if settings.filter_capacity_pps:
         rows[
             "filter capacity"
@@ -186,6 +198,8 @@ def format_title(settings: RunSettings) -> str:
     notes = [] if settings.scale == 1 else [f"scaled by {settings.scale:g}"]
     if lab.nodes == "linux":
         notes.append("Linux nodes" if lab.servers == "syntick" else f"Linux nodes, {lab.servers} servers")
+    if lab.filters == "dpdk":
+        notes.append("DPDK filters on memif")
     return f"{settings.name} ({', '.join(notes)})" if notes else settings.name
 
 
@@ -200,8 +214,10 @@ def print_summary(report: Report) -> None:
         print(f"{name:<22}{text}")
     if report.figures.phases:
         print(f"\n{PHASE_HEADING}")
-        for name, text in list_phase_figures(report).items():
-            print(f"{name}: {text}")
+        for phase, text in zip(report.figures.phases, list_phase_figures(report).values()):
+            print(f"{phase.name}: {text}")
+            for name, row in list_breakdown_rows(phase.breakdown).items():
+                print(f"    {name}: {row}")
     print()
     for note in report.settings.not_applicable:
         print(f"n/a     {note}")

@@ -57,10 +57,15 @@ def measure_transport(results: Results) -> Transport:
     router, filters = results.sum_router_counters(), results.sum_node_counters("filter")
     machine_count = len(results.settings.inventory.machine)
     name = "UDP tunnel on loopback" if machine_count == 1 else f"UDP tunnel between {machine_count} machines"
+    lab = results.scenario.lab
+    if lab.nodes == "linux":
+        nodes = "node" if lab.filters == "xdp" else "server"
+        name = f"one frame per packet on each {nodes}'s veth, {name}"
+    if lab.filters == "dpdk":
+        rules = "emulated RSS and flow rules" if lab.flow_rules else "emulated RSS, no flow rules"
+        name = f"one frame per packet on each filter's memif (no card; {rules}), {name}"
     return Transport(
-        name
-        if results.scenario.lab.nodes == "simulated"
-        else f"one frame per packet on each node's veth, {name}",
+        name,
         results.scenario.lab.packets_per_datagram,
         results.scenario.lab.datagrams_per_send,
         router["datagrams_to_filters"] / router["sends_to_filters"] if router["sends_to_filters"] else None,

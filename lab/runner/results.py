@@ -77,6 +77,9 @@ class Results:
     def sum_flood_counters(self) -> collections.Counter[str]:
         return _sum_last_samples([machine.flood_samples for machine in self.machines])
 
+    def sum_memif_counters(self) -> collections.Counter[str]:
+        return _sum_last_samples([machine.memif_samples for machine in self.machines])
+
     def sum_router_counters(self) -> collections.Counter[str]:
         return _sum_last_samples([machine.router_samples for machine in self.machines])
 

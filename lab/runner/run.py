@@ -65,7 +65,8 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
         f"{format_title(settings)}: {machine.servers} servers, {machine.filters} filters, "
         f"{scenario.sessions.count:,} sessions, {scenario.duration_s:g} s.\n"
         f"Workers: {machine.filter_workers} per filter, {machine.router_workers} router, "
-        f"{machine.flood_workers} flood, {machine.client_workers} client.",
+        f"{machine.flood_workers} flood, {machine.client_workers} client"
+        + (f", {machine.memif_workers} memif." if machine.memif_workers else "."),
         flush=True,
     )
     directory = output_directory / machine.name

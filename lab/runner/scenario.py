@@ -33,6 +33,7 @@ Action = Literal[
     "rehash",
 ]
 NodeKind = Literal["simulated", "linux"]
+FilterKind = Literal["xdp", "dpdk"]
 ServerKind = Literal["syntick", "xdp", "stock"]
 ProbeMode = Literal[
     "delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"
@@ -55,6 +56,7 @@ def default_to(value: Any) -> Any:
 class Fleet:
     servers: Annotated[int, Range(1, 4096)] = 1
     filters: Annotated[int, Range(0, 64)] = 1
+    spare_filters: Count = 0
     service_endpoints: Annotated[list[str], NOT_EMPTY] = default_to(["192.0.2.1:443", "[2001:db8::1]:443"])
     server_clock_offsets_ms: list[float] = default_to([0])
     filter_clock_offsets_ms: list[float] = default_to([0])
@@ -177,6 +179,7 @@ class PassCriteria:
     min_handshakes_in_flight: Count | None = None
     min_refused_attempts: Count | None = None
     min_answered_capacity: Probability | None = None
+    min_flood_answered: Probability | None = None
     min_killed_sessions_reset: Probability | None = None
     require_forged_timeouts: bool = False
     max_filter_cores: NonNegative | None = None
@@ -189,6 +192,7 @@ class LabSettings:
 
     nodes: NodeKind = "simulated"
     servers: ServerKind = "syntick"
+    filters: FilterKind = "xdp"
     packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
     bundle_size: Annotated[int, Range(1472, 65507)] = 1472
     datagrams_per_send: Annotated[int, Range(1, 128)] = 128
@@ -199,6 +203,10 @@ class LabSettings:
     client_workers: PositiveCount | None = None
     router_round_us: Annotated[int, Range(1, 100_000)] = 250
     pin_workers: bool | None = None
+    memif_workers: PositiveCount | None = None
+    ring_size: Literal[256, 512, 1024, 2048, 4096, 8192, 16384] = 16384
+    flow_rules: bool = True
+    max_server_flood_pps: PositiveCount = 100_000
 
 
 @dataclass
@@ -236,6 +244,16 @@ class Scenario:
 
     def has_probe(self, mode: ProbeMode) -> bool:
         return any(probe.mode == mode for probe in self.probe)
+
+    def is_in_kernel(self, role: Role) -> bool:
+        """Whether the nodes of `role` are Linux hosts, whose packets do not depend on their process."""
+        return self.lab.nodes == "linux" and (role == "server" or self.lab.filters == "xdp")
+
+    def has_tunnel_filters(self) -> bool:
+        return self.lab.nodes == "simulated" and self.lab.filters != "dpdk"
+
+    def is_memif_flood(self, flood: Flood) -> bool:
+        return self.lab.filters == "dpdk" and flood.kind == "syn"
 
     def get_peak_flood_rate(self) -> float:
         return max(

@@ -98,7 +98,8 @@ def _parse_value(annotation: Any, value: Any, key: str) -> Any:
     if origin in (Union, types.UnionType):  # only `X | None` occurs, and None is never written
         return _parse_value(arguments[0], value, key)
     if origin is Literal:
-        require(value in arguments, f"{key} is {value!r}; it must be one of {', '.join(arguments)}")
+        choices = ", ".join(map(str, arguments))
+        require(value in arguments, f"{key} is {value!r}; it must be one of {choices}")
         return value
     if origin is dict:
         require(isinstance(value, dict), f"{key} is {value!r}; it must be a table")

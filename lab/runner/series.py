@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 import numpy
 from numpy.typing import NDArray
 
-from runner.records import CounterSample, NodeSample
+from runner.records import CounterSample, MachineRecord, NodeSample
 
 Floats = NDArray[numpy.float64]
 
@@ -28,6 +28,11 @@ def compute_rates(points: list[tuple[float, float]], edges_s: Floats) -> Floats:
 def compute_counter_rates(samples: list[CounterSample], name: str, edges_s: Floats) -> Floats:
     points = [(sample.time_s, sample.counters.get(name, 0)) for sample in samples]
     return compute_rates(points if points and points[0][0] <= 0 else [(0, 0), *points], edges_s)
+
+
+def compute_flood_rates(machine: MachineRecord, edges_s: Floats) -> Floats:
+    memif_rates = compute_counter_rates(machine.memif_samples, "flood_offered", edges_s)
+    return compute_counter_rates(machine.flood_samples, "packets_sent", edges_s) + memif_rates
 
 
 def compute_node_rates(

@@ -28,6 +28,7 @@ class WorkerCounts:
     router: int
     flood: int
     clients: int
+    memif: int = 0
 
 
 # Nanoseconds for each item, kernel included, on a loaded guest (journal/whole-system-speed.md).
@@ -55,6 +56,11 @@ MAX_PLAYER_SEND_RATE = 100_000
 SENDS_PER_CONNECTION = 3
 MAX_PACKETS_PER_SEND = 1000
 MEAN_FORGED_PACKET_SIZE = 60
+
+# Forged SYNs/s for one worker of a DPDK filter, with room for stalls (journal/one-filter.md).
+DPDK_WORKER_RATE = 8_400_000
+MAX_DPDK_WORKERS = 12
+MIN_HOST_CORE_COUNT = 8  # for everything but the polling workers
 
 # Workers are sized to be this busy, so that a core that slows down for a while builds no queue.
 TARGET_UTILIZATION = 0.55
@@ -165,8 +171,23 @@ def _count_occupied_cores(
     return pinned_count + max(shared_load / utilization, min_shared_count)
 
 
+def _split_memif_load(scenario: Scenario, max_worker_count: int) -> tuple[Scenario, int, int]:
+    """The scenario without its memif floods, and the workers of each filter and of the memif gateway."""
+    settings = scenario.lab
+    floods = list(filter(scenario.is_memif_flood, scenario.flood))
+    rate = replace(scenario, flood=floods).get_peak_flood_rate()
+    per_filter = settings.filter_workers or max(1, min(math.ceil(rate / DPDK_WORKER_RATE), max_worker_count))
+    other_floods = [flood for flood in scenario.flood if not scenario.is_memif_flood(flood)]
+    rest = replace(scenario, flood=other_floods, lab=replace(settings, filters="xdp", filter_workers=1))
+    # A memif worker either sends to or receives from a filter worker, and does up to three such tasks.
+    return rest, per_filter, settings.memif_workers or math.ceil(2 * per_filter / 3)
+
+
 def estimate_required_core_count(scenario: Scenario) -> int:
     """A latency criterion needs every worker at TARGET_UTILIZATION; the other criteria allow short queues."""
+    if scenario.lab.filters == "dpdk":
+        rest, per_filter, memif = _split_memif_load(scenario, MAX_DPDK_WORKERS)
+        return per_filter + memif + math.ceil(math.fsum(astuple(estimate_peak_cores(rest))) / MAX_UTILIZATION)
     cores, criteria = estimate_peak_cores(scenario), scenario.pass_
     if criteria.max_handshake_excess_p99_ms is None and criteria.max_session_excess_p99_ms is None:
         total = replace(cores, filter=cores.filter * scenario.fleet.filters)
@@ -177,6 +198,11 @@ def estimate_required_core_count(scenario: Scenario) -> int:
 
 def compute_worker_counts(scenario: Scenario, core_count: int) -> WorkerCounts:
     """Loads all roles equally, as little above TARGET_UTILIZATION as fits. Counts in [lab] are kept."""
+    if scenario.lab.filters == "dpdk":
+        max_worker_count = min(MAX_DPDK_WORKERS, (core_count - MIN_HOST_CORE_COUNT) // 2)
+        rest, per_filter, memif = _split_memif_load(scenario, max_worker_count)
+        counts = compute_worker_counts(rest, max(1, core_count - per_filter - memif))
+        return replace(counts, per_filter=per_filter, memif=memif)
     cores = estimate_peak_cores(scenario)
     utilization = TARGET_UTILIZATION
     while True:

@@ -154,7 +154,7 @@ class Timeline:
                 await self._fleet.set_peers_partitioned(event, True)
                 await asyncio.gather(*(node.destroy() for node in nodes))
             case "restart":
-                if event.role == "filter" and self._scenario.lab.nodes == "simulated":
+                if event.role == "filter" and self._scenario.has_tunnel_filters():
                     await self._traffic.command_routers("remove", indexes=indexes)
                 await self._restart_nodes(nodes)
             case "pause" | "resume":

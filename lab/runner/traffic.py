@@ -1,5 +1,6 @@
 """This machine's routers, client generator and flood generator."""
 import asyncio
+import dataclasses
 import json
 import math
 from pathlib import Path
@@ -9,6 +10,7 @@ from harness.host import get_binary
 from harness.processes import Message
 from harness.supervisor import START_TIMEOUT_S, Process, Supervisor, format_options
 from runner.clock import RunClock
+from runner.dpdk_filter import MemifGateway
 from runner.fleet import LocalFleet
 from runner.placement import Machine
 from runner.records import (
@@ -26,6 +28,7 @@ MIN_SESSION_RATE = 5000
 EARLIEST_TIME_S = -1e9
 # The clients' 10 s connect timeout and 30 s response timeout.
 DRAIN_TIMEOUT_S = 40
+MAX_FLOOD_LATENESS_S = 0.1  # as in lab/src/flood/pacer.hpp
 # The links between the generators and their router never leave the machine, and no node sees them. They carry
 # the largest bundles; the scenario's format applies between the router and the nodes.
 EDGE_BUNDLE_SIZE = 65_000
@@ -51,15 +54,23 @@ class Traffic:
         self._directory = directory
         self._routers: list[Process] = []
         self._generators: dict[str, Process] = {}
+        self._memif_gateway: MemifGateway | None = None
+        self._edges: list[str] = []
         self._router_lock = asyncio.Lock()
         self._targets: dict[str, object] = {}
 
     async def start(self, fleet: LocalFleet) -> None:
         if not self._machine.client_workers:
             return
-        (self._directory / "plan.json").write_text(json.dumps(make_document(self._scenario), indent=1))
+        self._memif_gateway = fleet.memif_gateway
+        floods = [
+            dataclasses.replace(flood, rate_pps=0) if self._scenario.is_memif_flood(flood) else flood
+            for flood in self._scenario.flood
+        ]
+        plan = make_document(dataclasses.replace(self._scenario, flood=floods))
+        (self._directory / "plan.json").write_text(json.dumps(plan, indent=1))
         servers = fleet.get_tunnel_endpoints("server")
-        edges = await self._start_router("router", self._machine.router_workers, servers)
+        edges = self._edges = await self._start_router("router", self._machine.router_workers, servers)
         self._routers[0].handle_event = self._handle_router_event
         targets = self._targets = {"routers": edges}
         if self._scenario.has_probe("other_server"):
@@ -80,6 +91,8 @@ class Traffic:
                 group.time_s = EARLIEST_TIME_S
 
     def start_load(self) -> None:
+        if self._memif_gateway:
+            self._memif_gateway.start_flood(self._edges[0])
         for generator in self._generators.values():
             generator.send_command("start", monotonic_ns=self._clock.start_monotonic_ns)
 
@@ -95,6 +108,8 @@ class Traffic:
         for generator in self._generators.values():
             await generator.wait_for_event("finished", max(1, deadline_s - self._clock.get_time_s()))
             await generator.wait_for_exit()
+        if self._memif_gateway:
+            await self._clock.sleep_until(self._scenario.get_last_send_time_s() + MAX_FLOOD_LATENESS_S)
 
     def _get_session_timeout_s(self) -> float:
         """For opening every session, and again for the final request on each."""
@@ -114,6 +129,8 @@ class Traffic:
         machines = self._record.settings.inventory.machine
         # A filter's workers are loaded evenly if their count divides the router's number of source ports.
         filter_workers = max(machine.filter_workers for machine in machines)
+        if self._memif_gateway:
+            filter_workers = 1  # it has one socket for each filter
         port_count = filter_workers // math.gcd(filter_workers, worker_count)
         router = await self._start_program(
             name,
@@ -131,6 +148,7 @@ class Traffic:
                 "bundle-size": self._scenario.lab.bundle_size,
                 "datagrams-per-send": self._scenario.lab.datagrams_per_send,
                 "client-bundle-size": EDGE_BUNDLE_SIZE,
+                "spare-filters": self._scenario.fleet.spare_filters,
                 "failover-ms": self._scenario.fleet.failover_ms,
                 "hashes-ingress-port": str(self._scenario.fleet.hashes_ingress_port).lower(),
             },
@@ -187,6 +205,8 @@ class Traffic:
         time_s = self._clock.convert_monotonic_ns(event["monotonic_ns"])
         if event["event"] == "path":
             self._record.path_changes.append(PathChange(time_s, event["filter"], event["is_in_path"]))
+            if self._memif_gateway:
+                self._memif_gateway.follow_path(event)
         elif event["event"] == "servers":
             self._record.server_groups.append(ServerGroup(time_s, event["indexes"], event["hash_seed"]))
         elif event["event"] == "stats":

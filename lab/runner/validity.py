@@ -75,6 +75,10 @@ def _list_deliveries(results: Results) -> Iterator[tuple[str, float, float]]:
     for index in range(len(scenario.flood)):
         scheduled, sent = results.count_flood_packets(index)
         yield f"packets of flood[{index}] sent", sent, scheduled
+    memif = results.sum_memif_counters()
+    yield "SYNs of the flood offered on memif", memif["flood_offered"], memif["flood_scheduled"]
+    routed_count = memif["routed_sent"] + memif["routed_ring_drops"]
+    yield "packets carried by the memif gateway", routed_count, routed_count + memif["lab_drops"]
     sent_count = results.sum_flood_counters()["packets_sent"] + results.sum_client_counters()["packets_sent"]
     if scenario.flood:
         yield "packets received by the routers", results.sum_router_counters()["from_edge"], sent_count

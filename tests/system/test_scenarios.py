@@ -47,6 +47,7 @@ EXPECTED_PROMISES = {
     "large-fleet": "P1 P2 P4 P6",
     "line-rate": "P1 P4 P6",
     "machines": "P1 P2 P4",
+    "one-filter": "P1 P2 P4",
     "rotation": "P1 P2 P4 P5 P6",
     "rotation-emergency": "P4 P5",
     "scaling": "P1 P2 P4",
@@ -68,6 +69,8 @@ EXTRA_OVERRIDES = {
     # One dead session in 2,900 matches a live cookie by chance and gets no reset. To tell that from a
     # violation of 99%, the restarted server needs over 200 sessions.
     "no-filter": ["sessions.count=3_600_000"],
+    # A ring then holds 0.8 s of the flood, so that no stall of a shared core drops a frame.
+    "one-filter": ['lab.nodes="simulated"', "flood.0.rate_pps=5e6", "pass.min_handshakes_in_flight=1"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
         # The share depends on the CPU's speed. A filter that answered only the players would reach 0.002.

@@ -166,6 +166,8 @@ void add_router_command(CLI::App& app) {
              "Time within which a silent filter leaves the path");
   command.add_flag("--hashes-ingress-port", config.hashes_ingress_port,
                    "Choose servers by another hash while a filter is in the path");
+  command.add_option("--spare-filters", config.spare_filter_count,
+                     "The last filters, used only without another");
   add_number("--max-duration-s", flags->max_duration_s, 86'400, "Time after which the router exits");
   CLI::Option* tun = command.add_option("--tun", config.tun_name, "Name of a TUN device to create");
   command.add_option("--tun-prefix", flags->tun_prefixes, "Clients behind the TUN device")->needs(tun);

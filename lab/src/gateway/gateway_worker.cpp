@@ -11,9 +11,6 @@ namespace {
 
 constexpr uint32_t kReceiveFrameCount = 4096;
 constexpr uint32_t kTransmitFrameCount = 2 * kMaxBatchSize;
-constexpr uint32_t kLinkMtu = 1500;
-// More routers than this replace each other, at the cost of smaller sends.
-constexpr uint32_t kMaxDestinations = 64;
 // The tunnel socket stands in for a card's receive ring, but could hold seconds of traffic.
 constexpr int64_t kMaxQueueDelayNs = 100 * kNanosecondsPerMillisecond;
 // A node takes longer than this to empty its veth's ring of 256 frames.
@@ -30,7 +27,7 @@ GatewayWorker::GatewayWorker(const GatewayOptions& options, const UdpSocket& soc
       tunnel_socket_(socket),
       routers_(routers),
       reader_(socket),
-      writer_(socket, kMaxDestinations, options.datagrams_per_send),
+      writer_(socket, options.format, options.datagrams_per_send),
       frame_socket_({.interface_name = options.interface_name,
                      .queue_index = queue_index,
                      .frame_count = kReceiveFrameCount + kTransmitFrameCount,
@@ -72,7 +69,7 @@ void GatewayWorker::send_to_node(const TunnelBatch& batch, int64_t delay_ns) {
   if (!routers_.is_client_host(batch.peer.address)) return counters_.unroutable.add(batch.packets.size());
   if (batch.packets.size() == 1 && is_filter_probe(batch.packets[0])) {
     // Like BFD, this shows that the host is up, whatever the state of its daemon.
-    return writer_.write_packet(find_destination(batch.peer), batch.packets[0]);
+    return writer_.write_packet(batch.peer, batch.packets[0]);
   }
   const MacAddress source = routers_.add_router(batch.peer);
   const bool is_overdue = delay_ns > kMaxQueueDelayNs;
@@ -83,8 +80,7 @@ void GatewayWorker::send_to_node(const TunnelBatch& batch, int64_t delay_ns) {
   std::array<xdp_desc, kMaxBatchSize> frames;
   size_t frame_count = 0;
   for (const PacketView packet : batch.packets) {
-    if (is_whole_packet(packet) && packet.size <= kLinkMtu)
-      frames[frame_count++] = write_frame(packet, source);
+    if (fits_link(packet)) frames[frame_count++] = write_frame(packet, source);
   }
   counters_.to_node.add(frame_count);
   counters_.queue_delay_us.add(frame_count * delay_ns / 1000);
@@ -97,12 +93,8 @@ xdp_desc GatewayWorker::write_frame(PacketView packet, MacAddress source) {
     (segment.is_syn() ? counters_.syns_to_node : counters_.segments_to_node).add();
   const uint64_t offset = free_offsets_.back();
   free_offsets_.pop_back();
-  uint8_t* frame = frame_socket_.get_frame(offset);
-  store_mac_address(frame, kNodeMac);
-  store_mac_address(frame + kMacAddressSize, source);
-  store_be16(frame + 2 * kMacAddressSize, packet.data[0] >> 4 == 4 ? kEtherTypeIpv4 : kEtherTypeIpv6);
-  std::memcpy(frame + kEthernetHeaderSize, packet.data, packet.size);
-  return {.addr = offset, .len = kEthernetHeaderSize + packet.size, .options = 0};
+  return {
+      .addr = offset, .len = write_node_frame(packet, source, frame_socket_.get_frame(offset)), .options = 0};
 }
 
 // Gives up after kMaxQueueDelayNs. With a qdisc, a veth whose ring is full refuses frames without loss.
@@ -133,28 +125,13 @@ void GatewayWorker::receive_from_node() {
 
 void GatewayWorker::send_to_router(const xdp_desc& frame) {
   const uint8_t* bytes = frame_socket_.get_frame(frame.addr);
-  if (find_ip_header(bytes, bytes + frame.len) != kEthernetHeaderSize) return counters_.unroutable.add();
-  // The declared size excludes Ethernet padding.
-  const PacketView packet{bytes + kEthernetHeaderSize, get_declared_size(bytes + kEthernetHeaderSize)};
-  const Endpoint router = routers_.find_router(load_mac_address(bytes), packet);
-  if (router.port == 0 || packet.size < kIpv4HeaderSize || kEthernetHeaderSize + packet.size > frame.len)
-    return counters_.unroutable.add();
+  const PacketView packet = find_frame_packet({bytes, frame.len});
+  const Endpoint router =
+      packet.size == 0 ? Endpoint{} : routers_.find_router(load_mac_address(bytes), packet);
+  if (router.port == 0) return counters_.unroutable.add();
   if (is_syn_ack_reply(packet)) counters_.syn_acks_from_node.add();
   counters_.from_node.add();
-  writer_.forward_packet(find_destination(router), packet);
-}
-
-uint32_t GatewayWorker::find_destination(const Endpoint& router) {
-  auto index = static_cast<uint32_t>(std::ranges::find(destinations_, router) - destinations_.begin());
-  if (index < destinations_.size()) return index;
-  if (index == kMaxDestinations) {
-    index = eviction_index_++ % kMaxDestinations;
-  } else {
-    destinations_.emplace_back();
-  }
-  destinations_[index] = router;
-  writer_.set_destination(index, router, options_.format);
-  return index;
+  writer_.write_packet(router, packet);
 }
 
 }  // namespace syntick::lab

@@ -6,8 +6,8 @@
 #include "base/counter.hpp"
 #include "frames/xdp_socket.hpp"
 #include "gateway/router_table.hpp"
+#include "gateway/router_writer.hpp"
 #include "tunnel/tunnel_reader.hpp"
-#include "tunnel/tunnel_writer.hpp"
 
 namespace syntick::lab {
 
@@ -51,16 +51,13 @@ class alignas(64) GatewayWorker {
   void wait_for_free_frames(size_t count);
   void receive_from_node();
   void send_to_router(const xdp_desc& frame);
-  uint32_t find_destination(const Endpoint& router);
   void wait_for_next_round();
 
   const GatewayOptions& options_;
   const UdpSocket& tunnel_socket_;
   RouterTable& routers_;
   TunnelReader reader_;
-  TunnelWriter writer_;
-  std::vector<Endpoint> destinations_;
-  uint32_t eviction_index_ = 0;
+  RouterWriter writer_;
   XdpSocket frame_socket_;
   std::vector<uint64_t> free_offsets_;  // of frames to transmit
   bool has_unsent_frames_ = false;

@@ -8,14 +8,10 @@
 #include <atomic>
 #include <vector>
 
+#include "gateway/node_frames.hpp"
 #include "model/address_shard.hpp"
-#include "packet/ethernet.hpp"
 
 namespace syntick::lab {
-
-// The same as in lab/runner/linux_node.py.
-inline constexpr auto kDefaultGatewayMac = MacAddress{0x0002};  // 02:00:00:00:00:00
-inline constexpr auto kNodeMac = MacAddress{0x0102};            // 02:01:00:00:00:00
 
 class RouterTable {
  public:
@@ -27,16 +23,20 @@ class RouterTable {
     return std::ranges::find(client_hosts_, address) != client_hosts_.end();
   }
 
-  // Returns the source address for the frames of `router`, which must be on a client host.
+  // The source address for the frames of `router`, which must be on a client host.
+  MacAddress make_address(const Endpoint& router) const {
+    const auto shard =
+        static_cast<uint64_t>(std::ranges::find(client_hosts_, router.address) - client_hosts_.begin());
+    return MacAddress{static_cast<uint64_t>(kDefaultGatewayMac) | shard << 16 | uint64_t{router.port} << 32};
+  }
+
+  // Returns make_address(). The first router of each host also becomes its default gateway.
   MacAddress add_router(const Endpoint& router) {
-    MacAddress mac_address{};
-    for (uint64_t shard = 0; shard < client_hosts_.size(); ++shard) {
-      if (client_hosts_[shard] != router.address) continue;
-      if (first_ports_[shard] == 0) first_ports_[shard] = router.port;
-      mac_address =
-          MacAddress{static_cast<uint64_t>(kDefaultGatewayMac) | shard << 16 | uint64_t{router.port} << 32};
+    for (size_t shard = 0; shard < client_hosts_.size(); ++shard) {
+      if (client_hosts_[shard] == router.address && first_ports_[shard] == 0)
+        first_ports_[shard] = router.port;
     }
-    return mac_address;
+    return make_address(router);
   }
 
   // Returns port 0 if there is no such router.

@@ -98,6 +98,10 @@ std::vector<PathChange> Router::apply_routes() {
   for (const auto& [index, filter] : inserted_filters_) {
     if (filter.is_alive) path.push_back(index);
   }
+  const auto is_spare = [&](uint32_t index) {
+    return index + config_.spare_filter_count >= routes_.filters.size();
+  };
+  if (!std::ranges::all_of(path, is_spare)) std::erase_if(path, is_spare);
   ServerGroup group{{}, 2 * rehash_count_ + (config_.hashes_ingress_port && !path.empty() ? 1 : 0)};
   for (uint32_t index = 0; index < routes_.servers.size(); ++index) {
     if (!withdrawn_servers_.contains(index)) group.indexes.push_back(index);

@@ -20,6 +20,7 @@ struct RouterConfig {
   uint32_t filter_port_count = 1;  // of each worker
   int64_t failover_ms = 300;
   bool hashes_ingress_port = false;  // servers are chosen by another hash while a filter is in the path
+  uint32_t spare_filter_count = 0;   // the last filters, which are backup routes
   std::string tun_name;
 };
 

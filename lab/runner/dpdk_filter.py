@@ -1,0 +1,111 @@
+"""DPDK filters, and the memif gateway that joins them to the router and floods them."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import tempfile
+from pathlib import Path
+
+from harness.host import get_binary
+from harness.processes import Message
+from harness.supervisor import Process, Supervisor, format_options
+from runner.clock import NodeClock, RunClock
+from runner.keyrings import KeyringSource
+from runner.linux_node import NODE_MAC
+from runner.nodes import Node
+from runner.pinning import DpdkCpus
+from runner.placement import Machine, NodePlacement
+from runner.records import CounterSample, MachineRecord, flatten_counters
+from runner.scenario import LabSettings
+from runner.schema import make_document
+
+
+class DpdkFilter(Node):
+    """It has no network device. `MemifGateway.start` sets its socket and its tunnel endpoint."""
+
+    socket_path: Path
+
+    def __init__(
+        self,
+        name: str,
+        placement: NodePlacement,
+        options: dict[str, object],
+        clock: NodeClock,
+        source: KeyringSource,
+        settings: LabSettings,
+        cpus: list[int],
+    ) -> None:
+        options = options | {
+            "ring-size": settings.ring_size,
+            "steering": str(settings.flow_rules).lower(),
+            "cpus": ",".join(map(str, cpus)) or None,
+        }
+        super().__init__(name, placement, options, clock, source)
+        self._ring_size = settings.ring_size
+
+    async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
+        port = (
+            f"net_memif0,role=client,socket={self.socket_path},socket-abstract=no,mac={NODE_MAC},"
+            f"rsize={self._ring_size.bit_length() - 1},zero-copy=yes"
+        )
+        command = self._make_command("syntick-dpdk", {"dpdk-port": port, "admin-listen": self.admin_endpoint})
+        self.admin_endpoint = (await self._start_process(supervisor, self.role, command))["admin"]
+
+
+class MemifGateway:
+    """It sends the scenario's SYN floods. The other kinds take the router's way."""
+
+    process: Process
+
+    def __init__(self, record: MachineRecord, machine: Machine, clock: RunClock, cpus: DpdkCpus) -> None:
+        self._record = record
+        self._machine = machine
+        self._clock = clock
+        self._cpus = cpus
+        self._stats_lock = asyncio.Lock()
+
+    async def start(
+        self, supervisor: Supervisor, resources: contextlib.ExitStack, filters: list[DpdkFilter]
+    ) -> None:
+        """Call before the filters start. The sockets end with `resources`."""
+        # The output directory's path may be too long for a socket.
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
+        scenario = self._record.settings.scenario
+        floods = [flood for flood in scenario.flood if scenario.is_memif_flood(flood)]
+        (directory / "plan.json").write_text(
+            json.dumps(make_document(dataclasses.replace(scenario, flood=floods)))
+        )
+        for node in filters:
+            node.socket_path = directory / node.name
+        options = {
+            "plan": directory / "plan.json",
+            "socket": [node.socket_path for node in filters],
+            "listen-address": self._machine.address,
+            "filter-workers": self._machine.filter_workers,
+            "flow-rules": str(scenario.lab.flow_rules).lower(),
+            "workers": self._machine.memif_workers,
+            "cpu": self._cpus.gateway,
+            "round-interval-us": scenario.lab.router_round_us,
+            "max-server-flood-rate": scenario.lab.max_server_flood_pps,
+            "packets-per-datagram": scenario.lab.packets_per_datagram,
+            "bundle-size": scenario.lab.bundle_size,
+            "datagrams-per-send": scenario.lab.datagrams_per_send,
+        }
+        command = [get_binary("syntick-lab"), "memif-gateway", *format_options(options)]
+        self.process = await supervisor.start_process("memif-gateway", "memif-gateway", command)
+        for node, endpoint in zip(filters, (await self.process.wait_for_event("listening"))["tunnels"]):
+            node.tunnel_endpoint = endpoint
+
+    def start_flood(self, edge_endpoint: str) -> None:
+        self.process.send_command("start", monotonic_ns=self._clock.start_monotonic_ns, edge=edge_endpoint)
+
+    def follow_path(self, event: Message) -> None:
+        self.process.send_command("path", filter=event["filter"], is_in_path=event["is_in_path"])
+
+    async def take_sample(self) -> None:
+        async with self._stats_lock:
+            self.process.send_command("stats")
+            event = await self.process.wait_for_event("stats")
+        time_s = self._clock.convert_monotonic_ns(event["monotonic_ns"])
+        self._record.memif_samples.append(CounterSample(time_s, flatten_counters(event["counters"])))

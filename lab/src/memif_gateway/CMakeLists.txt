@@ -1,0 +1,2 @@
+syntick_add_library(syntick_lab_memif_gateway syntick_lab_memif syntick_lab_router syntick_tunnel)
+syntick_enable_unity_build(syntick_lab_memif_gateway)
