@@ -82,6 +82,7 @@ fixes were later deleted with their mechanism.
 - [`insert` proves that no flow moves before it diverts a player](flow-proof.md)
 - [Judging a filter from outside: `watch`, and the check after `insert`](watch.md)
 - [What `watch` restores, and which servers count](route-restoration.md)
+- [`watch` inserts the filters at a flood, with the commands of a restoration](auto-insertion.md)
 - [Polling 600 nodes](fleet-status.md)
 - [Naming floods on the node](flood-detection.md)
 - [Explaining real captures](explain.md)

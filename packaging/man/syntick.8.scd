@@ -54,6 +54,7 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 
 *watch* [*--admin-listen* _address_:_port_]
 	Eject a filter that harms players, restore it once it works, deliver the keyring to a node that lacks it, and log floods.
+	With the inventory's *auto_insert*, insert the filters at a flood and remove them afterwards.
 	It serves /metrics, by default on 127.0.0.1:9766. SIGHUP rereads the inventory. *syntick-watch.service* runs it.
 
 *keys init*, *keys show*

@@ -94,6 +94,8 @@ router keeps each filter's state for *syntick watch*, by the filter's *route_add
 *probe_interface* and *probe_namespace* select where probes are sent from, and *probes = false* sends none.
 *probe_ports* lists the ports of port ranges that are probed. With *stable_flow_hash = true*, *syntick insert* does not prove
 that the router keeps each flow on its server.
+With *auto_insert = true*, *syntick watch* inserts the filters at a flood, and removes them after *auto_remove_after_s*
+(default 600) without one. It needs the three commands above, and never undoes *syntick remove*.
 
 ```
 publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'

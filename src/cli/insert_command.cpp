@@ -16,7 +16,6 @@
 #include "fleet/status/poller.hpp"
 #include "fleet/watch/watch.hpp"
 #include "keyring/file.hpp"
-#include "packet/write.hpp"
 
 namespace syntick {
 namespace {
@@ -24,15 +23,6 @@ namespace {
 constexpr int64_t kBaselineIntervalMs = 500;
 // An insertion under a flood waits for the proof, so it polls more often than other probes need.
 constexpr int64_t kProofPollIntervalMs = 100;
-
-std::string relay_syns(const InventoryNode& filter, std::span<const Segment> syns) {
-  std::vector<std::vector<uint8_t>> packets;
-  for (const Segment& syn : syns) {
-    std::vector<uint8_t>& packet = packets.emplace_back(kMaxHeadersSize);
-    packet.resize(write_probe_segment(syn, packet.data()));
-  }
-  return relay_probes(filter, packets, kProbePollTimeoutMs);
-}
 
 class Insertion {
  public:
@@ -126,7 +116,7 @@ class Insertion {
       new_filters_.push_back(status.node);
       if (needs_proof && !status.is_tunnel) unproven_indexes.push_back(index);
     }
-    FlowProof proof(unproven_indexes, relay_syns, view.monotonic_ms);
+    FlowProof proof(unproven_indexes, relay_probe_syns, view.monotonic_ms);
     std::optional<std::vector<NodeProblem>> problems;
     while (!(problems = proof.update(view, prober_->get_monitor())))
       prober_->update(poller_.poll_nodes(master_, kProofPollIntervalMs, kProbePollTimeoutMs), {});

@@ -116,6 +116,12 @@ class StatusCommand {
       if (const auto service = find_uncovered_service(flags_.required_services, status.services))
         findings.push_back({{status.node.name, "does not protect " + *service}, Severity::kPromiseAtRisk});
     }
+    for (size_t index = 0; inventory_.auto_removal_delay_ms && index < view.statuses.size(); ++index) {
+      const auto route = routes.find(view.statuses[index].node.name);
+      if (view.health.filter_verdicts[index].compatibility == Compatibility::kCompatible &&
+          route->second == RouteState::kEjected)
+        route->second = RouteState::kIdle;
+    }
     for (const NodeProblem& problem : players.problems)
       findings.push_back({problem, Severity::kPromiseAtRisk});
     for (const NodeProblem& problem : probes.idle_servers) findings.push_back({problem, Severity::kWarning});

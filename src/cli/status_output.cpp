@@ -93,7 +93,8 @@ std::string describe_filters(const RouteStates& routes) {
                                                 "ejected as unfit",
                                                 "not in the path (removed)",
                                                 "not in the path",
-                                                "not in the path"};
+                                                "not in the path",
+                                                "idle until a flood"};
   std::map<RouteState, std::vector<std::string_view>> names_by_state;
   for (const auto& [name, state] : routes) names_by_state[state].push_back(name);
   std::vector<std::string> parts;

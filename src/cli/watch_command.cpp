@@ -96,6 +96,9 @@ class WatchService {
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_.reset_nodes();
+    watch_.set_auto_insertion(inventory.auto_removal_delay_ms);
+    flow_safety_.reset();
+    if (inventory.auto_removal_delay_ms) flow_safety_.emplace(inventory, relay_probe_syns);
     watch_.set_has_router_state(routes_.emplace(inventory, true).has_router_state());
     try {
       watch_.set_recorded_routes(routes_->read_record());
@@ -168,9 +171,11 @@ class WatchService {
     RouteStates routes;
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
       routes = states;
-      decisions = watch_.update(view, routes, prober_->update(view, routes));
+      decisions = watch_.update(view, routes, prober_->update(view, routes), flows_);
       return decisions;
     });
+    // After the decisions, because it may wait for a filter.
+    report_flows(flow_safety_ ? flow_safety_->update(view, routes, prober_->get_monitor()) : FlowVerdicts());
     // Unready servers delay a restoration, unless they get no traffic.
     poller_->track_withdrawn_servers(
         *routes_, std::ranges::count(routes, RouteState::kEjected, &RouteStates::value_type::second) != 0);
@@ -178,6 +183,7 @@ class WatchService {
       metrics_.count_route_event(event);
       report_route_event(event);
     }
+    for (const std::string& name : decisions.idle_names) routes[name] = RouteState::kIdle;
     metrics_.record_poll(view, worker_->has_last_command_failed() ? std::nullopt : std::optional(routes),
                          prober_->get_monitor(), is_master_outdated_, get_unix_time_ms());
     report_probes(prober_->get_monitor().get_diagnosis());
@@ -210,11 +216,27 @@ class WatchService {
     failing_names_ = std::move(failing_names);
   }
 
+  void report_flows(FlowVerdicts flows) {
+    for (const auto& [name, reason] : flows.problems) {
+      if (flows_.problems.contains(name)) continue;
+      report_event(
+          LogLevel::kWarning,
+          fmt::format("auto_insert leaves the route of {} as it is: {}. {}", name, reason, kMovedFlowAdvice),
+          {{"event", "auto_insert_blocked"}, {"node", name}, {"reason", reason}});
+    }
+    for (const std::string& name : flows.safe_names) {
+      if (flows_.safe_names.contains(name)) continue;
+      report_event(LogLevel::kInfo,
+                   fmt::format("auto_insert can change the route of {}: no session would end", name),
+                   {{"event", "auto_insert_ready"}, {"node", name}});
+    }
+    flows_ = std::move(flows);
+  }
+
   void report_route_event(const RouteEvent& event) const {
     if (event.kind == RouteEvent::Kind::kFailed) return report_error(event.reason + "; retrying");
-    const bool is_ejection = event.kind == RouteEvent::Kind::kEjected;
-    const char* action = is_ejection ? "ejected" : "restored";
-    report_event(is_ejection ? LogLevel::kWarning : LogLevel::kInfo,
+    const char* action = RouteEvent::kKindNames[static_cast<size_t>(event.kind)];
+    report_event(event.kind == RouteEvent::Kind::kEjected ? LogLevel::kWarning : LogLevel::kInfo,
                  fmt::format("{} {}: {}", action, event.filter_name, event.reason),
                  {{"event", action}, {"node", event.filter_name}, {"reason", event.reason}});
   }
@@ -249,6 +271,8 @@ class WatchService {
   WatchMetrics metrics_;
   std::optional<HttpServer> http_server_;
   Watch watch_;
+  std::optional<FlowSafety> flow_safety_;
+  FlowVerdicts flows_;
   bool is_cut_off_ = false;
   std::optional<RouteWorker> worker_;
 };
@@ -257,7 +281,8 @@ class WatchService {
 
 void add_watch_command(CLI::App& app) {
   const auto flags = std::make_shared<WatchFlags>();
-  CLI::App& command = *app.add_subcommand("watch", "Keep harmful filters out of the path, and log floods");
+  CLI::App& command = *app.add_subcommand(
+      "watch", "Insert filters at a flood, keep harmful ones out of the path, and report floods");
   flags->add_keyring_flag(command);
   flags->add_inventory_flags(command);
   flags->add_json_flag(command);

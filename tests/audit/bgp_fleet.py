@@ -171,6 +171,7 @@ class BgpFleet(Testbed):
         self.install_package(OPERATOR, version)
         commands = tomllib.loads((version.routing_directory / "inventory.toml").read_text())
         del commands["node"]
+        commands.pop("auto_insert", None)  # each procedure decides when the filter is in the path
         write_inventory(self._inventory_path, [
             {"name": node.name, "role": node.role, "admin": node.admin_endpoint} for node in self.nodes],
             **commands)

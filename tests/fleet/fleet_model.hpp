@@ -75,6 +75,8 @@ class FleetModel {
       if (routes[nodes[index].status.node.name] == RouteState::kInPath) filters.push_back(&nodes[index]);
     }
     for (ModelNode* filter : filters) count_syns(*filter, forged_syn_rate / 4 / filters.size());
+    for (size_t index = filter_count_; filters.empty() && index < nodes.size(); ++index)
+      nodes[index].status.counts.syns += forged_syn_rate / 4 / (nodes.size() - filter_count_);
     for (int count = player_rate > 0 ? std::poisson_distribution(player_rate / 4)(random_) : 0; count > 0;
          --count) {
       connect_player(filters.empty() ? nullptr : filters[random_() % filters.size()],

@@ -263,6 +263,8 @@ def test_reply_passes_through_a_proxy_unless_it_is_replayed(fleet, is_replayed):
     ('"server2"', '"server1"', 'inventory.toml:9: node: the name "server1" is listed twice'),
     ('"filter"', '"router"', 'inventory.toml:3: role: expected "filter" or "server", got "router"'),
     ("admin =", "admn =", "inventory.toml:4: admn: unknown key"),
+    ('[[node]]\nname = "filter1"', 'auto_insert = true\n[[node]]\nname = "filter1"',
+     "auto_insert: needs eject_command"),
 ])
 def test_inventory_errors_name_the_line(fleet, old, new, message):
     fleet.inventory_path.write_text(fleet.inventory_path.read_text().replace(old, new))

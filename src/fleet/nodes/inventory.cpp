@@ -18,6 +18,9 @@ namespace {
 
 constexpr size_t kMaxInventorySize = size_t{1024} * 1024;
 constexpr size_t kMaxProbePortCount = 64;
+constexpr int64_t kMinAutoRemovalDelayS = 2;
+constexpr int64_t kDefaultAutoRemovalDelayS = 600;
+constexpr int64_t kMaxAutoRemovalDelayS = 30 * 86'400L;
 
 std::string parse_node_name(const std::string& text) {
   const auto is_allowed = [](unsigned char character) {
@@ -118,6 +121,20 @@ void read_probe_keys(const TomlValue& root, Inventory& inventory) {
     inventory.probe_namespace = value->parse_string(parse_namespace_path);
 }
 
+void read_auto_insertion_keys(const TomlValue& root, Inventory& inventory) {
+  const TomlValue* delay = root.find_member("auto_remove_after_s");
+  const int64_t delay_s = delay != nullptr ? delay->get_integer(kMinAutoRemovalDelayS, kMaxAutoRemovalDelayS)
+                                           : kDefaultAutoRemovalDelayS;
+  if (!get_optional_boolean(root, "auto_insert", false)) return;
+  if (inventory.route_status_command.empty()) {
+    root.get_member("auto_insert")
+        .throw_error(
+            "needs eject_command, restore_command and route_status_command, because only the router can keep "
+            "an operator's removal in force");
+  }
+  inventory.auto_removal_delay_ms = 1000 * delay_s;
+}
+
 void check_router_keys(const TomlValue& root, const Inventory& inventory) {
   const std::array is_set = {!inventory.eject_command.empty(), !inventory.restore_command.empty(),
                              !inventory.route_status_command.empty()};
@@ -151,7 +168,8 @@ Inventory read_inventory(const std::string& path, const std::vector<std::string>
   const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
   root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command", "eject_command",
                             "restore_command", "route_status_command", "probes", "probe_interface",
-                            "probe_namespace", "probe_ports", "stable_flow_hash"});
+                            "probe_namespace", "probe_ports", "stable_flow_hash", "auto_insert",
+                            "auto_remove_after_s"});
   if (root.find_member("node") == nullptr)
     root.throw_error("no node is listed; add a [[node]] table for each");
   Inventory inventory{.path = std::filesystem::canonical(path),
@@ -165,6 +183,7 @@ Inventory read_inventory(const std::string& path, const std::vector<std::string>
                       .route_status_command = get_optional_string(root, "route_status_command")};
   read_probe_keys(root, inventory);
   check_router_keys(root, inventory);
+  read_auto_insertion_keys(root, inventory);
   for (const std::string& name : std::set(excluded_names.begin(), excluded_names.end())) {
     const auto node = std::ranges::find(inventory.nodes, name, &InventoryNode::name);
     if (node == inventory.nodes.end()) {

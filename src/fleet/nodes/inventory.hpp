@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,9 +32,10 @@ struct Inventory {
   std::string route_status_command;
   bool allows_probes = true;
   std::string probe_interface{};
-  std::string probe_namespace{};        // the path of a network namespace
-  std::vector<uint16_t> probe_ports{};  // those of port ranges that are probed
-  bool has_stable_flow_hash = false;    // by the operator's word, so `insert` does not prove it
+  std::string probe_namespace{};                   // the path of a network namespace
+  std::vector<uint16_t> probe_ports{};             // those of port ranges that are probed
+  bool has_stable_flow_hash = false;               // by the operator's word, so `insert` does not prove it
+  std::optional<int64_t> auto_removal_delay_ms{};  // set if and only if `auto_insert` is
 };
 
 std::vector<InventoryNode> select_filters(std::span<const InventoryNode> nodes);

@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "base/services.hpp"
+#include "fleet/nodes/status_client.hpp"
+#include "packet/write.hpp"
 
 namespace syntick {
 namespace {
@@ -38,6 +40,15 @@ bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count) {
     min_peer_count = std::min(min_peer_count, status.current_peer_count);
   }
   return server_count + excluded_server_count > 1 && min_peer_count < std::max<size_t>(server_count, 2) - 1;
+}
+
+std::string relay_probe_syns(const InventoryNode& filter, std::span<const Segment> syns) {
+  std::vector<std::vector<uint8_t>> packets;
+  for (const Segment& syn : syns) {
+    std::vector<uint8_t>& packet = packets.emplace_back(kMaxHeadersSize);
+    packet.resize(write_probe_segment(syn, packet.data()));
+  }
+  return relay_probes(filter, packets, kProbePollTimeoutMs);
 }
 
 FlowProof::FlowProof(std::span<const size_t> filter_indexes, Relay relay, int64_t start_ms)
@@ -98,7 +109,7 @@ size_t FlowProof::count_steps() const {
 
 void FlowProof::add_flows(const ProbeHistory& history) {
   for (const ProbeOutcome& outcome : history.outcomes) {
-    if (!outcome.is_sample() || !outcome.server_index) continue;
+    if (!outcome.is_sample() || !outcome.server_index || outcome.exchange.start_ms < min_probe_ms_) continue;
     has_nat_ |= outcome.is_translated;
     const Flow& flow = outcome.exchange.request.flow;
     std::vector<KnownFlow>& flows = flows_[flow.is_ipv4()];

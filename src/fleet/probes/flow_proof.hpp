@@ -1,5 +1,5 @@
 // Proves that an insertion moves no flow: each filter relays the SYNs of flows whose servers the probes have
-// shown, and they must reach the same servers. Pure. journal/flow-proof.md has the alternatives.
+// shown, and they must reach the same servers. journal/flow-proof.md has the alternatives.
 #pragma once
 
 #include <functional>
@@ -14,6 +14,9 @@ inline constexpr std::string_view kMovedFlowAdvice =
 // A server resets the segments of another server's session, unless it has that server's feed.
 bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count);
 
+// The FlowProof::Relay of a real fleet.
+std::string relay_probe_syns(const InventoryNode& filter, std::span<const Segment> syns);
+
 class FlowProof {
  public:
   // Has a filter send `syns` to the router. Returns why it cannot, or an empty string.
@@ -21,6 +24,8 @@ class FlowProof {
 
   // The indexes are those of the statuses, for the filters that are not in the path yet.
   FlowProof(std::span<const size_t> filter_indexes, Relay relay, int64_t start_ms);
+  // Uses no probe that was sent before `start_ms`.
+  void ignore_earlier_probes() { min_probe_ms_ = start_ms_; }
 
   // Call after each poll and update of `monitor`. Returns nothing until it has ended, and then the filters
   // that would move flows or could not be tested.
@@ -51,6 +56,7 @@ class FlowProof {
 
   Relay relay_;
   int64_t start_ms_;
+  int64_t min_probe_ms_ = kNeverMs;
   int64_t progress_ms_ = start_ms_;  // the timeout runs from the last flow that was found or compared
   std::vector<KnownFlow> flows_[2];  // by is_ipv4
   bool has_nat_ = false;

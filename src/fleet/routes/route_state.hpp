@@ -15,10 +15,11 @@ enum class RouteState : uint8_t {
   kRemoved,    // by the operator; takes precedence over kEjected
   kAbsent,     // not announced
   kWithdrawn,  // a server that the router no longer uses
+  kIdle,       // only in reports: kEjected by `auto_insert`, until the next flood
 };
 
-inline constexpr std::string_view kRouteStateNames[] = {"unknown", "in_path", "ejected",
-                                                        "removed", "absent",  "withdrawn"};
+inline constexpr std::string_view kRouteStateNames[] = {"unknown", "in_path",   "ejected", "removed",
+                                                        "absent",  "withdrawn", "idle"};
 
 inline std::string_view get_name(RouteState state) { return kRouteStateNames[static_cast<size_t>(state)]; }
 

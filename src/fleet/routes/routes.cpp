@@ -19,16 +19,17 @@ constexpr size_t kMaxRecordSize = size_t{1024} * 1024;
 
 // Lines of "KEY STATE".
 RouteStates parse_route_states(const std::string& text, std::string_view source_name) {
+  const auto names = std::span(kRouteStateNames).first(static_cast<size_t>(RouteState::kIdle));
   RouteStates states;
   std::istringstream stream(text.starts_with("\ufeff") ? text.substr(3) : text);
   for (std::string key, name; stream >> key; name.clear()) {
     stream >> name;
-    const auto* entry = std::ranges::find(kRouteStateNames, name);
-    if (entry == std::end(kRouteStateNames)) {
+    const auto entry = std::ranges::find(names, name);
+    if (entry == names.end()) {
       throw std::runtime_error(fmt::format("{}: expected one of {} after each filter", source_name,
-                                           fmt::join(std::span(kRouteStateNames).subspan(1), ", ")));
+                                           fmt::join(names.subspan(1), ", ")));
     }
-    states[key] = static_cast<RouteState>(entry - std::begin(kRouteStateNames));
+    states[key] = static_cast<RouteState>(entry - names.begin());
   }
   return states;
 }

@@ -111,6 +111,7 @@ std::vector<Flood> FloodTracker::update(const FleetView& view) {
         entries_.try_emplace({flood.kind, flood.service}, Entry{flood, view.monotonic_ms});
     Entry& entry = iterator->second;
     if (is_new) events.push_back(flood);
+    entry.flood.rate = flood.rate;
     entry.flood.peak_rate = std::max(entry.flood.peak_rate, flood.peak_rate);
     entry.last_monotonic_ms = view.monotonic_ms;
     entry.reporter_names.clear();
@@ -140,6 +141,12 @@ std::vector<Flood> FloodTracker::update(const FleetView& view) {
     return true;
   });
   return events;
+}
+
+std::vector<Flood> FloodTracker::list_floods() const {
+  std::vector<Flood> floods;
+  for (const auto& [key, entry] : entries_) floods.push_back(entry.flood);
+  return floods;
 }
 
 }  // namespace syntick

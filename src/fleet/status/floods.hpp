@@ -23,6 +23,8 @@ class FloodTracker {
  public:
   // Returns the floods that have just started or ended.
   std::vector<Flood> update(const FleetView& view);
+  // The ongoing ones, each with the rate of its latest report.
+  std::vector<Flood> list_floods() const;
 
  private:
   struct Entry {

@@ -33,7 +33,8 @@ void RouteWorker::run_loop(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     const WatchDecisions decisions = std::exchange(pending_decisions_, {});
     lock.unlock();
-    const bool has_changes = !decisions.ejections.empty() || !decisions.restorations.empty();
+    const bool has_changes = !decisions.ejections.empty() || !decisions.restorations.empty() ||
+                             !decisions.insertions.empty() || !decisions.removals.empty();
     if (!has_changes && get_monotonic_ms() < next_read_ms) continue;
 
     std::vector<RouteEvent> events;
@@ -51,8 +52,9 @@ void RouteWorker::run_loop(const std::stop_token& stop_token) {
     }
     lock.lock();
     for (const RouteEvent& event : events) {
-      states_[event.filter_name] =
-          event.kind == RouteEvent::Kind::kEjected ? RouteState::kEjected : RouteState::kInPath;
+      const bool is_out =
+          event.kind == RouteEvent::Kind::kEjected || event.kind == RouteEvent::Kind::kRemoved;
+      states_[event.filter_name] = is_out ? RouteState::kEjected : RouteState::kInPath;
     }
     has_failed_ = !error.empty();
     if (states) states_ = std::move(*states);
@@ -66,26 +68,31 @@ void RouteWorker::run_loop(const std::stop_token& stop_token) {
   }
 }
 
-void RouteWorker::apply_decisions(const WatchDecisions& decisions, std::vector<RouteEvent>& events) const {
-  const auto find_filter = [&](const std::string& name) {
-    return *std::ranges::find(filters_, name, &InventoryNode::name);
-  };
+std::vector<InventoryNode> RouteWorker::find_filters(std::span<const RouteEvent> changes) const {
   std::vector<InventoryNode> filters;
-  for (const NodeProblem& ejection : decisions.ejections) filters.push_back(find_filter(ejection.name));
-  if (!filters.empty()) routes_.eject_filters(filters);
-  for (const NodeProblem& ejection : decisions.ejections) {
-    events.push_back({RouteEvent::Kind::kEjected, ejection.name, ejection.reason});
-  }
-  if (decisions.restorations.empty()) return;
-  filters.clear();
-  std::ranges::transform(decisions.restorations, std::back_inserter(filters), find_filter);
-  routes_.restore_filters(filters);
+  for (const RouteEvent& change : changes)
+    filters.push_back(*std::ranges::find(filters_, change.filter_name, &InventoryNode::name));
+  return filters;
+}
+
+void RouteWorker::apply_decisions(const WatchDecisions& decisions, std::vector<RouteEvent>& events) const {
+  using enum RouteEvent::Kind;
+  std::vector<RouteEvent> exits;
+  std::vector<RouteEvent> entries;
+  for (const auto& [name, reason] : decisions.ejections) exits.push_back({kEjected, name, reason});
+  for (const auto& [name, reason] : decisions.removals) exits.push_back({kRemoved, name, reason});
+  for (const auto& [name, reason] : decisions.insertions) entries.push_back({kInserted, name, reason});
+  for (const std::string& name : decisions.restorations)
+    entries.push_back({kRestored, name, "it passes every check"});
+  if (!exits.empty()) routes_.eject_filters(find_filters(exits));
+  events = std::move(exits);
+  if (entries.empty()) return;
+  routes_.restore_filters(find_filters(entries));
   // The operator may have removed a filter since the decision, which leaves it out of the path.
-  const RouteStates states = routes_.read_states(filters);
-  for (const InventoryNode& filter : filters) {
-    if (get_route_state(states, filter.name) == RouteState::kInPath)
-      events.push_back({RouteEvent::Kind::kRestored, filter.name, "it passes every check"});
-  }
+  const RouteStates states = routes_.read_states(find_filters(entries));
+  std::ranges::copy_if(entries, std::back_inserter(events), [&](const RouteEvent& entry) {
+    return get_route_state(states, entry.filter_name) == RouteState::kInPath;
+  });
 }
 
 }  // namespace syntick

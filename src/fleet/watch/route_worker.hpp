@@ -12,7 +12,8 @@
 namespace syntick {
 
 struct RouteEvent {
-  enum class Kind : uint8_t { kEjected, kRestored, kFailed };
+  enum class Kind : uint8_t { kEjected, kRestored, kFailed, kInserted, kRemoved };
+  static constexpr const char* kKindNames[] = {"ejected", "restored", "failed", "inserted", "removed"};
 
   Kind kind;
   std::string filter_name;  // empty for kFailed
@@ -32,6 +33,7 @@ class RouteWorker {
  private:
   void run_loop(const std::stop_token& stop_token);
   void apply_decisions(const WatchDecisions& decisions, std::vector<RouteEvent>& events) const;
+  std::vector<InventoryNode> find_filters(std::span<const RouteEvent> changes) const;
 
   const Routes routes_;
   const std::vector<InventoryNode> filters_;

@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include <fmt/core.h>
+
 namespace syntick {
 namespace {
 
 constexpr int64_t kRestorationDelayMs = 2000;
+// A flood may silence the servers, without which no filter can be judged.
+constexpr int64_t kCompatibilityValidityMs = 10'000;
 constexpr int64_t kMinBackoffMs = 10'000;
 constexpr int64_t kMaxBackoffMs = 320'000;
 constexpr int64_t kBackoffResetMs = 60'000;
@@ -28,12 +32,20 @@ bool do_most_servers_refuse_cookies(const FleetView& view, const ProbeDiagnosis&
 
 }  // namespace
 
-WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes) {
+void Watch::set_auto_insertion(std::optional<int64_t> quiet_ms) {
+  flood_timer_ = quiet_ms ? std::optional(FloodTimer(*quiet_ms)) : std::nullopt;
+}
+
+WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes,
+                             const FlowVerdicts& flows) {
   records_.resize(view.statuses.size());
-  WatchDecisions decisions{.ejections = {},
-                           .restorations = {},
-                           .flood_events = flood_tracker_.update(view),
+  WatchDecisions decisions{.flood_events = flood_tracker_.update(view),
                            .is_cut_off = is_cut_off(view.statuses)};
+  // No filter stops a flood to other ports.
+  const bool has_named_flood = std::ranges::any_of(
+      flood_tracker_.list_floods(), [](const Flood& flood) { return flood.kind != TrafficKind::kOtherPort; });
+  const FloodPhase phase =
+      flood_timer_ ? flood_timer_->update(view, routes, has_named_flood) : FloodPhase::kHold;
   const bool are_cookies_refused = do_most_servers_refuse_cookies(view, probes);
   for (size_t index = 0; index < records_.size(); ++index) {
     if (!view.statuses[index].node.is_filter) continue;
@@ -52,19 +64,47 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
       if (is_in_path && !is_starting && compatibility_duration_ms >= kKeyringPropagationMs)
         decisions.ejections.push_back({name, view.health.filter_verdicts[index].reason});
     } else if (probe_fault != probes.faulty_filters.end()) {
+      record.probe_fault_ms = view.monotonic_ms;
       if (!decisions.is_cut_off) decisions.ejections.push_back(*probe_fault);
     } else if (are_cookies_refused) {
       // The cause is visible, and so is its repair.
-      record.compatibility_start_ms = view.monotonic_ms;
+      record.compatibility_start_ms = record.refused_ms = view.monotonic_ms;
       record.is_backing_off = false;
+    } else if (flood_timer_) {
+      decide_path(view, index, phase, flows, decisions);
     } else if ((record.state == RouteState::kEjected || record.has_lost_route) &&
                record.compatibility == Compatibility::kCompatible &&
-               compatibility_duration_ms >= kRestorationDelayMs &&
-               (!record.is_backing_off || view.monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
+               compatibility_duration_ms >= kRestorationDelayMs && !record.is_in_backoff(view.monotonic_ms)) {
       decisions.restorations.push_back(name);
     }
   }
   return decisions;
+}
+
+void Watch::decide_path(const FleetView& view, size_t index, FloodPhase phase, const FlowVerdicts& flows,
+                        WatchDecisions& decisions) const {
+  const FilterRecord& record = records_[index];
+  const NodeStatus& status = view.statuses[index];
+  const std::string& name = status.node.name;
+  const int64_t now_ms = view.monotonic_ms;
+  const bool is_withdrawn_by_hand =
+      record.state == RouteState::kAbsent && !record.has_lost_route &&
+      (record.routed_ms != kNeverMs || get_route_state(recorded_routes_, name) == RouteState::kRemoved);
+  const PathFacts facts{
+      .phase = phase,
+      .state = is_withdrawn_by_hand ? RouteState::kRemoved : record.state,
+      .is_fit = status.is_ready && status.report.is_authenticated() && !record.is_in_backoff(now_ms) &&
+                now_ms - record.compatible_ms <= kCompatibilityValidityMs &&
+                now_ms - std::max(record.incompatible_ms, record.refused_ms) >= kRestorationDelayMs,
+      .keeps_flows = flows.safe_names.contains(name)};
+  const PathAction action = decide_path_action(facts);
+  if (action == PathAction::kInsert) decisions.insertions.push_back({name, flood_timer_->get_flood_reason()});
+  if (action == PathAction::kRemove)
+    decisions.removals.push_back(
+        {name, fmt::format("no flood for {} s", flood_timer_->get_quiet_ms() / 1000)});
+  if (record.state == RouteState::kEjected && now_ms - record.compatible_ms <= kCompatibilityValidityMs &&
+      !record.is_in_backoff(now_ms) && !flows.problems.contains(name))
+    decisions.idle_names.push_back(name);
 }
 
 void Watch::update_record(const FleetView& view, size_t index, const RouteStates& routes) {
@@ -73,6 +113,7 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   if (std::exchange(record.compatibility, compatibility) != compatibility)
     record.compatibility_start_ms = view.monotonic_ms;
   if (compatibility == Compatibility::kIncompatible) record.incompatible_ms = view.monotonic_ms;
+  if (compatibility == Compatibility::kCompatible) record.compatible_ms = view.monotonic_ms;
 
   const RouteState state = get_route_state(routes, view.statuses[index].node.name);
   const bool may_be_in_path = view.is_in_path(index, routes, record.is_in_path);
@@ -95,7 +136,9 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   if (state == RouteState::kEjected && has_state_changed) {
     record.route_change_ms = view.monotonic_ms;
     // The repair may have come while the route command ran.
-    record.is_backing_off = view.monotonic_ms - record.incompatible_ms > kRestorationDelayMs;
+    const bool is_idle = flood_timer_ && flood_timer_->may_be_quiet(view.monotonic_ms) &&
+                         view.monotonic_ms - record.probe_fault_ms > kMinBackoffMs;
+    record.is_backing_off = !is_idle && view.monotonic_ms - record.incompatible_ms > kRestorationDelayMs;
     if (record.is_backing_off)
       record.backoff_ms = std::clamp(2 * record.backoff_ms, kMinBackoffMs, kMaxBackoffMs);
   }

@@ -28,7 +28,7 @@ void WatchMetrics::record_poll(const FleetView& view, const std::optional<RouteS
   start_metric("filter_route", "1 for the state of each filter's route.");
   for (const NodeStatus& status : view.statuses) {
     for (const RouteState state : {RouteState::kInPath, RouteState::kEjected, RouteState::kRemoved,
-                                   RouteState::kAbsent, RouteState::kUnknown}) {
+                                   RouteState::kAbsent, RouteState::kIdle, RouteState::kUnknown}) {
       if (!status.node.is_filter) break;
       add_sample((routes ? get_route_state(*routes, status.node.name) : RouteState::kUnknown) == state,
                  fmt::format(R"({{node="{}",state="{}"}})", status.node.name, get_name(state)));
@@ -36,8 +36,8 @@ void WatchMetrics::record_poll(const FleetView& view, const std::optional<RouteS
   }
   start_metric("route_commands_failing", "1 while the route commands fail, and the routes are unknown.");
   add_sample(!routes);
-  start_metric("route_changes_total", "Ejections, restorations, and route commands that failed.");
-  for (size_t index = 0; const char* action : {"ejected", "restored", "failed"})
+  start_metric("route_changes_total", "Changes of a filter's route, and route commands that failed.");
+  for (size_t index = 0; const char* action : RouteEvent::kKindNames)
     add_sample(route_event_counts_.at(index++), fmt::format(R"({{action="{}"}})", action));
 
   const std::vector<NodeProblem> failures = probes.get_diagnosis().list_failures();

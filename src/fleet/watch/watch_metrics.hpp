@@ -20,7 +20,7 @@ class WatchMetrics {
   const std::string& get_text() const { return text_; }
 
  private:
-  std::array<uint64_t, 3> route_event_counts_{};  // by RouteEvent::Kind
+  std::array<uint64_t, std::size(RouteEvent::kKindNames)> route_event_counts_{};  // by RouteEvent::Kind
   std::string text_;
 };
 
