@@ -33,6 +33,7 @@ struct net {
   } nf;
   struct {
     uint32_t base_seq;  // older kernels keep it out of reach
+    uint8_t gencursor;
   } nft;
 };
 struct possible_net {

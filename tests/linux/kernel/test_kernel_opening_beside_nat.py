@@ -29,7 +29,8 @@ SO_ORIGINAL_DST = 80
 EMPTY_NAT = make_chain("accept", "postrouting", 100, "nat")
 DROP_INVALID = make_chain("ct state invalid drop", priority=10)
 DROP_REPLIES = make_chain(f"tcp dport {PORTS} ct direction reply drop", priority=-5)
-BAN = make_chain(make_ban()) + DROP_INVALID
+BAN_WITHOUT_STATE = make_chain(make_ban())
+BAN = BAN_WITHOUT_STATE + DROP_INVALID
 NAT_RULE = "-t nat -A POSTROUTING -o unused0 -j MASQUERADE"
 NOTRACK_TABLES = {"ip syntick_notrack", "ip6 syntick_notrack"}
 ZONE_TABLES = {"ip syntick_opening", "ip6 syntick_opening"}
@@ -308,6 +309,22 @@ def test_flushed_table_returns_at_once_beside_a_legacy_rule(testbed):
         testbed.connect(service)
         with listener.accept()[0] as connection:
             check_original_destination(connection, service)
+
+
+@pytest.mark.parametrize("ruleset, tables", [(BAN_WITHOUT_STATE, NOTRACK_TABLES), (STATEFUL, ZONE_TABLES)],
+                         ids=["untracked", "tracked"])
+@pytest.mark.guest
+def test_connection_counts_once_while_the_servers_chain_has_no_rule(testbed, ruleset, tables):
+    """Each new chain is in that state until its transaction is committed."""
+    with run_service(testbed, ruleset + MASQUERADE):
+        assert list_own_tables(testbed) >= tables
+        testbed.node.process.send_signal(signal.SIGSTOP)
+        load_ruleset(testbed.server, "; ".join(f"flush table {table}" for table in tables))
+        clients = [connect(testbed, service) for service in SERVICES]
+        testbed.node.process.send_signal(signal.SIGCONT)
+        for client in clients:
+            check_echo(client)
+        assert get_rule_counts(testbed) == {"connections": len(clients), "strays": 0}
 
 
 def test_table_outlasts_a_reload_that_deletes_the_rules_first(testbed):

@@ -108,8 +108,8 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   if (words == nullptr || scratch == nullptr || firewall == nullptr) return 0;
   Observations& seen = bpf::get_value(words);
   const TrackedFlow& tracked = scratch->tracked;
-  seen.has_notrack_table = has_prerouting_hook(packet, kNotrackHookPriority);
-  seen.has_zone_table = has_prerouting_hook(packet, kZoneHookPriority);
+  seen.has_notrack_table = has_prerouting_rules(packet, kNotrackHookPriority);
+  seen.has_zone_table = has_prerouting_rules(packet, kZoneHookPriority);
   seen.preferred_method = firewall->preferred_methods[scratch->service_index];
   const bool has_just_accepted = scratch->stage == Stage::kSynSent
                                      ? seen.verdict == SynVerdict::kAccepted

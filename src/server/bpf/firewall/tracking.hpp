@@ -18,8 +18,12 @@ SYNTICK_BPF_FUNCTION int needs_resynchronization() {
          has_handshake_flag(kHalfOpenRemoved);
 }
 
-SYNTICK_BPF_FUNCTION int has_prerouting_hook(__sk_buff* packet, int priority) {
-  return has_hook_with_priority(get_ip_hooks<kPrerouting>(packet), priority);
+SYNTICK_BPF_FUNCTION int has_prerouting_rules(__sk_buff* packet, int priority) {
+  const net* host = get_namespace(packet);
+  return has_hook(get_ip_hooks<kPrerouting>(packet, host),
+                  [&](const nf_hook_ops* hook) __attribute__((always_inline)) {
+                    return SYNTICK_READ_KERNEL(hook->priority) == priority && has_active_rules(hook, host);
+                  });
 }
 
 // Keeps the `raw` table from counting the handshake's second SYN. A rule restores its flags for conntrack.
@@ -27,7 +31,7 @@ SYNTICK_BPF_FUNCTION int disguise_syn(__sk_buff* packet) {
   const uint8_t flags = kDisguisedSynFlags;
   const uint32_t offset =
       kEthernetHeaderSize + (is_ipv4_packet(packet) ? kIpv4HeaderSize : kIpv6HeaderSize) + kTcpFlagsOffset;
-  return has_prerouting_hook(packet, kResyncHookPriority) &&
+  return has_prerouting_rules(packet, kResyncHookPriority) &&
          call_helper<BPF_FUNC_skb_store_bytes>(packet, offset, &flags, sizeof(flags), uint64_t{0}) == 0;
 }
 

@@ -39,6 +39,14 @@ SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int prio
   });
 }
 
+// For the hook of an nftables chain, which Linux registers before it commits the chain's rules, and keeps
+// after a flush. A chain begins with a pointer to its rules in each generation, and those with their size.
+SYNTICK_INLINE bool has_active_rules(const nf_hook_ops* hook, const net* host) {
+  if (!__builtin_preserve_field_info(host->nft.gencursor, /* BPF_CORE_FIELD_EXISTS */ 2)) return false;
+  const auto* sizes = static_cast<const uint32_t* const*>(copy_from_kernel(SYNTICK_READ_KERNEL(hook->priv)));
+  return copy_from_kernel(*copy_from_kernel(sizes[SYNTICK_READ_KERNEL(host->nft.gencursor) & 1])) != 0;
+}
+
 // For conntrack, NAT, SYNPROXY or a table of iptables-legacy. A chain or a program may have their priority.
 SYNTICK_INLINE bool has_module_hook(const nf_hook_entries* list, int priority) {
   return has_hook(list, [priority](const nf_hook_ops* hook) __attribute__((always_inline)) {

@@ -160,8 +160,8 @@ SYNTICK_BPF_FUNCTION int may_obstruct_opening(__sk_buff* packet) {
   if (__builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) &&
       SYNTICK_READ_KERNEL(host->nft.base_seq) != firewall->judged_generation)
     return true;
-  return (hooks & kNatHook) != 0 && !has_prerouting_hook(packet, kZoneHookPriority) &&
-         !has_prerouting_hook(packet, kNotrackHookPriority);
+  return (hooks & kNatHook) != 0 && !has_prerouting_rules(packet, kZoneHookPriority) &&
+         !has_prerouting_rules(packet, kNotrackHookPriority);
 }
 
 // For a SYN that may create a half-open socket. Stores the cookie for its SYN-ACKs.
