@@ -24,7 +24,7 @@ CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMA
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 # Most tests on real processes wait on timers. A scenario keeps one to two cores busy, and a guest up to three.
 TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 5)
-LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
+LONG_TEST_JOBS ?= $(shell expr $(JOBS) / 2 \| 1)
 GUEST_JOBS ?= $(shell expr \( $(JOBS) \* 2 + 4 \) / 5)
 TEST_BUILD_TARGET := all
 TEST_MARKERS ?= not slow
@@ -37,7 +37,7 @@ export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 .PHONY: build build-dpdk demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
 .PHONY: test-unit-simulation test-unit-components
 .PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit
-.PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
+.PHONY: guest-images test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
 
 build:
@@ -88,7 +88,7 @@ test-unit-simulation test-unit-components: test-unit
 
 test-processes: build-tests
 	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not (drivers or exclusive or real_time)'
-	$(PYTEST) --numprocesses 1 -m '($(TEST_MARKERS)) and real_time'
+	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m '($(TEST_MARKERS)) and real_time'
 
 test-slow: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 
@@ -99,10 +99,11 @@ test-simulation: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
 
 test-linux: build-tests build-previous
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 6 / 5) --maxprocesses 16 -m '$(SLOW_MARKERS)' tests/linux
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 5 / 2) --maxprocesses 24 \
+	  -m '$(SLOW_MARKERS) and not real_time' tests/linux
 
 test-system: build-tests build-previous
-	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m '$(SLOW_MARKERS)' --ignore tests/linux --ignore tests/audit
+	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m '$(SLOW_MARKERS) and (real_time or not linux)' --ignore tests/audit
 
 test-exclusive: build-tests
 	$(PYTEST) --numprocesses 1 -m 'exclusive and not drivers'
@@ -114,8 +115,13 @@ test-audit: build-tests build-previous
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA -m slow tests/audit \
 	  --ignore tests/audit/test_promises.py
 
-# Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
-test-drivers: build-tests build-previous package-trixie
+# Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests.
+guest-images:
+	@$(INSTALL_PACKAGES) test
+	PYTHONPATH=lab:tests $(PYTHON) -c 'from drivers import images; list(map(images.build_initramfs, images.KERNELS))'
+
+# CI=true fails on a skip.
+test-drivers: build-tests build-previous guest-images package-trixie
 	CI=true $(PYTEST) --numprocesses $(GUEST_JOBS) --tb=short tests/drivers
 
 fuzz:

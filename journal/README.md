@@ -47,6 +47,7 @@ fixes were later deleted with their mechanism.
 - [One kind of host, and no rule is read](supported-host.md)
 - [Opening a connection beside NAT](opening-beside-nat.md)
 - [Letting the host's firewall decide](firewall-enforcement.md), partly superseded by [opening-beside-nat](opening-beside-nat.md)
+- [A hook does not show that its chain has rules](chain-without-rules.md)
 - [Firewall rules that match SYNs](firewall-rules.md), superseded by [firewall-enforcement](firewall-enforcement.md)
 - [Rules that look at a packet's socket](socket-matches.md), superseded by [deferral-without-the-process](deferral-without-the-process.md)
 - [Published ports behind a filter](published-ports.md)
@@ -115,4 +116,5 @@ fixes were later deleted with their mechanism.
 - [Deterministic tests](deterministic-tests.md)
 - [Fault tests at their full strictness](restored-tests.md)
 - [The time of `make test`, and invalid runs](test-time.md)
+- [The time of CI at 47 minutes](ci-time.md)
 - [The source layout, and the server's size](source-layout.md)

@@ -12,7 +12,7 @@ pytest.register_assert_rewrite("support")
 
 from support.fleet import Fleet  # noqa: E402
 from support.processes import NodeLauncher, run_syntick  # noqa: E402
-from support.selection import get_start_rank, sample_guest_rows, sample_matrices  # noqa: E402
+from support import selection  # noqa: E402
 from support.tunnel import TunnelClient  # noqa: E402
 
 MIN_KERNEL_VERSION = (6, 9)
@@ -80,10 +80,13 @@ def find_root_skip_reason():
 
 @pytest.hookimpl(tryfirst=True)  # before -m reads the markers
 def pytest_collection_modifyitems(items):
-    sample_matrices(items)
-    sample_guest_rows(items)
-    items.sort(key=get_start_rank)
+    selection.sample_matrices(items)
+    selection.sample_thread_rows(items)
+    selection.sample_guest_rows(items)
+    items.sort(key=selection.get_start_rank)
     for item in items:
+        if item.nodeid.startswith("tests/linux/"):
+            item.add_marker("linux")
         if item.get_closest_marker("root") and (reason := find_root_skip_reason()):
             item.add_marker(pytest.mark.skip(reason=reason))
 

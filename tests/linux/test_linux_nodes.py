@@ -12,7 +12,7 @@ from support.kernel_host import KernelHost
 from support.processes import run_command
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.root
+pytestmark = [pytest.mark.root, pytest.mark.real_time]
 
 SESSION_COUNT = 600
 SCENARIO = f"""

@@ -26,6 +26,7 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
 @pytest.mark.root
 @pytest.mark.slow
 @pytest.mark.sanitized
+@pytest.mark.thread_sanitized  # each row has other stages
 @pytest.mark.xdist_group("namespace_lab")  # two at once would pin their routers to the same CPUs
 @pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
                                     ("rollout", "starvation", "one-server"),

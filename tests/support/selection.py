@@ -18,9 +18,12 @@ LONGEST_TESTS = [
     "test_older_kernel.py", "test_fleet_scale.py*600", "scaled_down?large-fleet", "scaled_down?rotation",
     "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak", "block_a_rotation",
     "does_not_depend_on_speed", "through_faults_of_the_router", "test_machines_that_run_apart",
-    "twice_the_capacity",
+    "twice_the_capacity", "detach_outlasts_the_cookies", "silent_sessions_survive", "an_endless_stall",
+    "stall_ends_after_its_last", "ignores_challenges", "nodes_have_no_lease", "held_request_*deadline",
     "test_routing_units.py", "test_package.py", "test_filter_faults.py", "test_routing_examples.py",
-    "scaled_down", "test_the_loaded_program_passes", "test_rules_judge_and_count"]
+    "scaled_down", "test_the_loaded_program_passes", "test_rules_judge_and_count", "test_fleet_routes.py",
+    "test_routing_recovery.py", "test_moved_flows.py", "test_probes.py", "test_draining.py",
+    "test_kernel_floods.py", "test_kernel_key_changes.py", "test_kernel_outages.py"]
 
 
 def sample_matrices(items):
@@ -38,7 +41,16 @@ def sample_matrices(items):
         rows.remove(candidates[zlib.crc32(name.encode()) % len(candidates)])
         for row in rows:
             row.add_marker("slow")
-            row.add_marker("address_sanitized" if row.path.stem in BPF_MATRIX_MODULES else "sanitized")
+            if row.path.stem not in BPF_MATRIX_MODULES:
+                row.add_marker("address_sanitized")
+
+
+def sample_thread_rows(items):
+    """Mark the first row of each `sanitized` test `thread_sanitized`. The others run the same threads."""
+    first_rows = {item.nodeid.partition("[")[0]: item for item in reversed(items)
+                  if item.get_closest_marker("sanitized")}
+    for row in first_rows.values():
+        row.add_marker("thread_sanitized")
 
 
 def sample_guest_rows(items):

@@ -17,6 +17,8 @@ from runner.results import read_results
 from support.processes import run_command
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.real_time
+
 LAB_RUN = SCENARIO_DIRECTORY.parent / "run"
 TIMEOUT_S = 600
 IS_SANITIZED = bool(os.environ.get("SYNTICK_SANITIZERS"))

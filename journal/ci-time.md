@@ -1,0 +1,39 @@
+# The time of CI at 47 minutes
+
+## Problem
+
+`.ci/run` took 2,831 s on 32 cores, against a limit of 45 minutes, and the DPDK filter was about to add tests.
+
+| Part | Time | Limited by |
+|---|---|---|
+| Build phase | 725 s | CPU. clang-tidy takes about 25 CPU seconds for each of 361 files, or half of the phase. |
+| Tests on processes | 1,155 s | Workers. Each sanitizer had five, and `test-linux` twelve. |
+| Guests, beside the exclusive tests | 497 s | CPU, after every worker had waited for the downloads |
+| Audit | 454 s | Its timelines |
+
+The 1,815 tests of tests/linux took 14,438 s of a worker and 2,897 CPU seconds. So a worker uses a fifth of a core, and most cores were idle for 19 minutes.
+With 20 workers on 8 cores that also ran a compiler, those tests took 778 s, and none failed for the load. CI had taken 923 s for 1,393 of them on 10 cores.
+
+## Changes
+
+The gains are estimates from the times of single tests. The machine was not idle for a whole run.
+
+| Change | Gain alone |
+|---|---|
+| `test-linux` has 20 workers on 8 cores, and the sanitizers 10 and 9 on 7 and 6. `make test` starts with them. | 400 s |
+| The linters, the forgery count and the simulations run as SCHED_IDLE, from their build until the audit, off the scenarios' cores. | 400 s |
+| ThreadSanitizer runs one row of each matrix, and the rows that differ only for the BPF programs run under no sanitizer. Every row still runs without one. | 100 s |
+| Tests that wait for a minute or more start first. | Up to 150 s of tail |
+| QEMU and the kernels are downloaded in the build phase. | 40 s |
+
+That gives about 31 minutes. Under ThreadSanitizer and 18 workers on 8 cores, a scenario was invalid for an event that came 1.4 s late. So every test of the
+lab's runner is now `real_time`: it has two cores, after the tests that wait or in `test-system`.
+
+## Not used
+
+| Option | Why |
+|---|---|
+| clang-tidy on unity builds | About 150 s. For one file, parsing took 4 s, the matchers 11 s and the analyzer 10 s. The analyzer and some checks skip included sources, and nothing would check that a file compiles alone. |
+| Cores of their own for the linters | It moves the work, and the waiting tests still leave their cores idle. |
+| One pool of cores for all waiting tests | Tests that pin threads take the first CPUs of their set, so 45 workers would meet on two. |
+| The audit's halves side by side | 200 s, but a stall of 0.1 s makes a run invalid, and [that has happened](bugs/audit-clients-stall.md). |
