@@ -59,6 +59,7 @@ fixes were later deleted with their mechanism.
 - [Draining and announcing from the daemon](drain-and-announcement.md)
 - [Routes that never end a session](routing.md)
 - [The tunnel between servers](forwarding-tunnel.md)
+- [One arbiter for each handshake](handshake-arbiter.md)
 - [Moving flows in `lab/run`](lab-moved-flows.md)
 
 ## The filter

@@ -9,7 +9,13 @@ namespace syntick::directory {
 inline constexpr uint32_t kMaxTableSizeMib = 1024;
 inline constexpr uint32_t kMaxServiceInterfaceCount = 64;
 
-// What a forwarded packet has after its IP and UDP headers: a ForwardingKind in 4 bytes, and the tag.
+inline constexpr uint32_t kArbiterSlotCount = 1024;
+
+// Names a server throughout the fleet. It is random, not 0, and lasts as long as the server's maps.
+using ServerId = uint32_t;
+inline constexpr ServerId kMaxServerId = (1 << 24) - 1;
+
+// What a forwarded packet has after its IP and UDP headers: a ServerId, a ForwardingKind, and the tag.
 inline constexpr uint32_t kTunnelHeaderSize = 12;
 SYNTICK_INLINE uint32_t get_tunnel_overhead(bool is_ipv4) {
   return (is_ipv4 ? 20 : 40) + 8 + kTunnelHeaderSize;
@@ -18,6 +24,8 @@ SYNTICK_INLINE uint32_t get_tunnel_overhead(bool is_ipv4) {
 enum class ForwardingKind : uint8_t {
   kMoved = 1,    // the receiver has claimed the session
   kHandoff = 2,  // the receiver is to open it
+  kQuery = 3,    // the receiver is its arbiter; the id is the sender's
+  kAnswer = 4,   // a query on its way back; the id is that of the server that may open it
 };
 
 struct PeerRoute {
@@ -27,6 +35,9 @@ struct PeerRoute {
   uint32_t interface_index;  // 0 until its feed has been read
   uint16_t mtu;
   bool is_current;
+  bool is_silent;
+  ServerId server_id;
+  int64_t query_time_ms;  // of the oldest query since its last answer, or 0; BPF programs write it
 };
 
 struct DirectoryState {
@@ -43,12 +54,13 @@ struct DirectoryState {
   uint32_t service_interface_indexes[kMaxServiceInterfaceCount];
   MacAddress service_mac_address;  // of the first
 
+  ServerId server_id;
+  uint16_t arbiters[kArbiterSlotCount];  // Owners, by a hash of the cookie
   uint32_t handoff_count;
   uint16_t handoff_owners[kOwnerCount];
   PeerRoute routes[kOwnerCount];
 
   // BPF programs write these.
-  int64_t last_handoff_ms;
   uint64_t lost_opening_count;
 };
 
@@ -63,6 +75,9 @@ enum class PacketEvent : uint8_t {
   kForwarded,
   kHandedOff,
   kReceived,
+  kQueried,
+  kAnswered,
+  kUnarbitrated,
   kSplit,
   kAwaitingFeeds,
   kNotOwner,
@@ -74,7 +89,7 @@ inline constexpr uint32_t kPacketEventCount = static_cast<uint32_t>(PacketEvent:
 
 // The metric label of each PacketEvent.
 inline constexpr const char* kPacketEventNames[kPacketEventCount] = {
-    "forwarded", "handed_off", "received", "split", "awaiting_feeds",
-    "not_owner", "bad_tag",    "too_big",  "failed"};
+    "forwarded", "handed_off",     "received",  "queried", "answered", "unarbitrated",
+    "split",     "awaiting_feeds", "not_owner", "bad_tag", "too_big",  "failed"};
 
 }  // namespace syntick::directory

@@ -1,5 +1,7 @@
 #include "directory/exchange.hpp"
 
+#include <bpf/bpf.h>
+
 #include <atomic>
 #include <cstring>
 
@@ -17,6 +19,7 @@ constexpr int64_t kTunnelKeyOverlapMs = 10'000;
 
 Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
     : state_(program.get_state()),
+      owners_map_(program.get_map_descriptor("dir_owners")),
       table_(program.get_buckets(), state_.hash_key),
       sessions_(state_.hash_key),
       openings_(program.get_map_descriptor("dir_openings"),
@@ -56,7 +59,9 @@ void Exchange::set_peers(const PeerRoutes& routes, int64_t owner_timeout_ms, int
   for (const auto& [owner, peer] : subscriber_.get_peers())
     interface_indexes_[owner] = routes.find_interface_index(peer.endpoint);
   for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
-    if (!interface_indexes_.contains(owner)) state_.routes[owner] = {};
+    if (interface_indexes_.contains(owner)) continue;
+    store_server_id(owner, 0);
+    state_.routes[owner] = {};
   }
   store_routes();
 }
@@ -100,7 +105,11 @@ ExchangeReport Exchange::make_report(int64_t now_ms) const {
                         .is_complete = now_ms - subscriber_.get_complete_until_ms(now_ms) < kMaxFeedLagMs,
                         .subscriber_count = publisher_.get_subscriber_count(),
                         .refusal_count = publisher_.get_refusal_count()};
-  for (const auto& [owner, peer] : report.peers) report.entry_counts[owner] = table_.get_entry_count(owner);
+  for (auto& [owner, peer] : report.peers) {
+    report.entry_counts[owner] = table_.get_entry_count(owner);
+    const int64_t query_time_ms = std::atomic_ref(state_.routes[owner].query_time_ms).load();
+    peer.ignores_queries = query_time_ms != 0 && now_ms - query_time_ms > kMaxFeedLagMs;
+  }
   return report;
 }
 
@@ -129,26 +138,55 @@ void Exchange::update_tunnel_keys(int64_t now_ms) {
     state_.tunnel_key_origin = static_cast<uint64_t>(tls_.get_keys().front().fingerprint);
     rotation_time_ms_ = now_ms;
   }
-  publisher_.set_tunnel_key(keys[0]);
+  publisher_.set_identity(state_.server_id, keys[0]);
 }
 
 void Exchange::store_routes() {
+  while (state_.server_id == 0 ||
+         std::ranges::count(state_.routes, state_.server_id, &PeerRoute::server_id) != 0)
+    state_.server_id = generate_random_key().low & kMaxServerId;
+  std::vector<Member> members = {{kSelf, state_.server_id}};
   uint32_t handoff_count = 0;
   for (const auto& [owner, peer] : subscriber_.get_peers()) {
     PeerRoute& route = state_.routes[owner];
-    if (route.endpoint != peer.endpoint) route = {peer.endpoint, {}, {}, 0, 0, false};
+    if (route.endpoint != peer.endpoint) {
+      store_server_id(owner, 0);
+      route = {};
+      route.endpoint = peer.endpoint;
+    }
     // Otherwise what an earlier process has learned stays.
     if (peer.hello) {
       route.local_address = peer.local_address;
       route.tunnel_key = peer.hello->tunnel_key;
       route.mtu = peer.path_mtu;
+      store_server_id(owner, peer.hello->server_id);
     }
     if (route.mtu != 0) route.interface_index = interface_indexes_.at(owner);
-    route.is_current = peer.state == PeerState::kCurrent;
+    // A peer that has returned is asked at once.
+    if (!std::exchange(route.is_current, peer.state == PeerState::kCurrent) && route.is_current)
+      std::atomic_ref(route.query_time_ms).store(0);
+    route.is_silent = peer.state >= PeerState::kSilent && !peer.error.empty();  // after a first attempt
+    if (route.server_id != 0 && peer.state != PeerState::kExpired)
+      members.push_back({owner, route.server_id});
     if (route.is_current && peer.is_accepting && route.interface_index != 0)
       state_.handoff_owners[handoff_count++] = owner;
   }
   std::atomic_ref(state_.handoff_count).store(handoff_count);
+  if (std::exchange(members_, members) != members) assign_arbiters(members, state_.arbiters);
+}
+
+void Exchange::store_server_id(Owner owner, ServerId id) {
+  const ServerId old_id = std::exchange(state_.routes[owner].server_id, id);
+  if (old_id == id) return;
+  // Two servers had the same id, of which one may keep it.
+  const PeerRoute* twin = std::ranges::find(state_.routes, old_id, &PeerRoute::server_id);
+  if (old_id != 0 && twin != std::end(state_.routes)) {
+    const Owner twin_owner = twin - state_.routes;
+    bpf_map_update_elem(owners_map_, &old_id, &twin_owner, BPF_ANY);
+  } else {
+    bpf_map_delete_elem(owners_map_, &old_id);
+  }
+  if (id != 0) check_bpf_result(bpf_map_update_elem(owners_map_, &id, &owner, BPF_ANY), "store a peer's id");
 }
 
 void Exchange::store_completeness(int64_t now_ms) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/ring_reader.hpp"
+#include "directory/arbiters.hpp"
 #include "directory/local_sessions.hpp"
 #include "directory/peer_routes.hpp"
 #include "directory/program.hpp"
@@ -48,9 +49,11 @@ class Exchange {
   void update_listener();
   void update_tunnel_keys(int64_t now_ms);
   void store_routes();
+  void store_server_id(Owner owner, ServerId id);
   void store_completeness(int64_t now_ms);
 
   DirectoryState& state_;
+  int owners_map_;
   SessionTable table_;
   LocalSessions sessions_;
   RingReader openings_;
@@ -60,6 +63,7 @@ class Exchange {
   std::vector<BaseKey> keys_;
   PeerRoutes routes_;
   std::map<Owner, uint32_t> interface_indexes_;
+  std::vector<Member> members_;  // from which the state's arbiters were chosen
   std::optional<Endpoint> listener_endpoint_;
   std::string listener_error_;
   int64_t retention_ms_ = INT32_MAX;

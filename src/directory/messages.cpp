@@ -79,7 +79,8 @@ Hello parse_hello(BodyReader reader) {
   return {reader.take_time_ms(),
           {reader.take_address(true), reader.take_word()},
           reader.take_word(),
-          {reader.take_integer(8), reader.take_integer(8)}};
+          {reader.take_integer(8), reader.take_integer(8)},
+          static_cast<ServerId>(reader.take_integer(3))};
 }
 
 std::vector<Claim> parse_claims(BodyReader reader) {
@@ -116,6 +117,7 @@ void append_hello(Bytes& output, const Hello& hello) {
     append_integer(output, hello.mtu, 2);
     append_integer(output, hello.tunnel_key.low, 8);
     append_integer(output, hello.tunnel_key.high, 8);
+    append_integer(output, hello.server_id, 3);
     output.resize(start + kHelloSize);
   });
 }

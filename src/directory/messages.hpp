@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "cookie/siphash.hpp"
+#include "directory/abi.hpp"
 #include "directory/claim.hpp"
 
 namespace syntick::directory {
@@ -27,6 +27,7 @@ struct Hello {
   Endpoint endpoint;  // of the publisher's socket, so that no other server's feed passes for this one
   uint16_t mtu;       // of the publisher's route to the subscriber
   SipKey tunnel_key;  // for the tags of packets that are forwarded to the publisher
+  ServerId server_id;
 
   bool operator==(const Hello&) const = default;
 };

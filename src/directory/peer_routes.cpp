@@ -57,7 +57,11 @@ std::optional<std::string> find_peer_problem(const Peer& peer, uint32_t interfac
         name);
   switch (peer.state) {
     case PeerState::kCurrent:
-      return std::nullopt;
+      if (!peer.ignores_queries) return std::nullopt;
+      return fmt::format(
+          "peer {} answers no query; check that the network carries UDP port {} both ways, and that it lists "
+          "this server",
+          name, peer.endpoint.port);
     case PeerState::kStale:
       if (!peer.has_refused) return fmt::format("the feed of peer {} is stale: {}", name, cause);
       return fmt::format(

@@ -21,8 +21,8 @@ std::span<const uint8_t> get_forwarding_bpf_object();
 namespace directory {
 namespace {
 
-constexpr const char* kSharedMapNames[] = {"dir_state", "dir_table", "dir_openings", "dir_arrivals",
-                                           "dir_counts"};
+constexpr const char* kSharedMapNames[] = {"dir_state",       "dir_table",  "dir_openings", "dir_arrivals",
+                                           "dir_completions", "dir_grants", "dir_owners",   "dir_counts"};
 constexpr uint32_t kBucketsPerShard = sizeof(bpf::Shard) / sizeof(Bucket);
 
 // By interface index.
@@ -136,7 +136,8 @@ FileDescriptor define_maps(BpfObject& object, const ForwardingProgram* program) 
     return {};
   }
   check_bpf_result(bpf_map__set_max_entries(object.get_map("dir_openings"), getpagesize()), "size a BPF map");
-  check_bpf_result(bpf_map__set_max_entries(object.get_map("dir_arrivals"), 1), "size a BPF map");
+  for (const char* name : {"dir_arrivals", "dir_completions", "dir_grants", "dir_owners"})
+    check_bpf_result(bpf_map__set_max_entries(object.get_map(name), 1), "size a BPF map");
   return bpf::define_shards(object, "dir_table");
 }
 

@@ -25,8 +25,10 @@ void FeedPublisher::set_listener(FileDescriptor listener) {
   listener_ = std::move(listener);
 }
 
-void FeedPublisher::set_tunnel_key(const SipKey& key) {
-  if (std::exchange(tunnel_key_, key) == key) return;
+void FeedPublisher::set_identity(ServerId server_id, const SipKey& tunnel_key) {
+  if (server_id_ == server_id && tunnel_key_ == tunnel_key) return;
+  server_id_ = server_id;
+  tunnel_key_ = tunnel_key;
   std::erase_if(subscribers_, [&](const auto& item) { return !handshake_ids_.contains(item.first); });
 }
 
@@ -104,7 +106,7 @@ void FeedPublisher::serve_subscriber(uint64_t id, int64_t now_ms) try {
 void FeedPublisher::queue_snapshot(Subscriber& subscriber, int64_t now_ms) {
   const int socket = subscriber.stream.get_socket();
   const auto hello = std::make_shared<Bytes>();
-  append_hello(*hello, {now_ms, get_local_endpoint(socket), get_path_mtu(socket), tunnel_key_});
+  append_hello(*hello, {now_ms, get_local_endpoint(socket), get_path_mtu(socket), tunnel_key_, server_id_});
   if (history_.empty()) {
     const auto snapshot = std::make_shared<Bytes>();
     append_claims(*snapshot, list_claims_(), now_ms);

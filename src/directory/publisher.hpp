@@ -17,8 +17,8 @@ class FeedPublisher {
   FeedPublisher(const TlsContext& tls, std::function<std::vector<Claim>()> list_claims);
 
   void set_listener(FileDescriptor listener);
-  // Subscribers learn a new key by reconnecting.
-  void set_tunnel_key(const SipKey& key);
+  // Subscribers learn a change by reconnecting.
+  void set_identity(ServerId server_id, const SipKey& tunnel_key);
 
   // Returns false if no socket was ready.
   bool handle_sockets(int64_t now_ms);
@@ -49,6 +49,7 @@ class FeedPublisher {
   std::function<std::vector<Claim>()> list_claims_;
   Poller poller_;
   FileDescriptor listener_;
+  ServerId server_id_ = 0;
   SipKey tunnel_key_{};
   std::map<uint64_t, Subscriber> subscribers_;
   std::map<uint64_t, int64_t> handshake_ids_;  // with the start time; the oldest has the lowest id

@@ -181,7 +181,7 @@ void run_server(ServerConfig& config) {
 
   const LeaseWriter lease_writer(watcher, programs.get_state().leases);
   supervisor.set_config(make_service_config(config));
-  UpcallWorker worker(programs, injector, watcher.make_reader());
+  UpcallWorker worker(programs, injector, watcher.make_reader(), directory);
   injector.set_device_up();
   node.add_worker("supervisor", [&](WorkerContext& context) { supervisor.run(context); });
   node.add_worker("devices", [&](WorkerContext& context) { supervisor.follow_devices(context); });

@@ -171,7 +171,7 @@ TEST_F(FeedTest, APeerThatRefusesConnectionsKeepsItsSessions) {
   subscriber.set_owner_timeout_ms(1000);
   run_until_current();
   publisher.set_listener({});
-  publisher.set_tunnel_key({3, 4});
+  publisher.set_identity(1, {3, 4});
   const int64_t start_ms = now_ms;
   run_until([&] { return now_ms > start_ms + 10'000; });
   EXPECT_TRUE(get_peer().has_refused);

@@ -8,7 +8,7 @@
 namespace syntick::directory {
 namespace {
 
-const Hello kHello{123, {{{0, 0, Address::kIpv4Marker, 0x010012c6}}, 9768}, 1500, {1, 2}};
+const Hello kHello{123, {{{0, 0, Address::kIpv4Marker, 0x010012c6}}, 9768}, 1500, {1, 2}, 0xabcdef};
 
 std::vector<Message> parse_stream(const Bytes& stream, size_t piece_size) {
   FeedParser parser;

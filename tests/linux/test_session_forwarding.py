@@ -18,9 +18,8 @@ from harness.inventory import write_inventory
 from harness.namespace import add_veth
 from harness.subnets import configure_subnet, get_subnet_addresses
 from support.foreign_programs import TCX_PASS, attach_tcx_program, attach_xdp_program, list_tcx_programs
-from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
+from support.kernel_host import (GREETING, INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
                                 PeerServer, check_sessions)
 from support.processes import SYNTICK, run_syntick
@@ -30,6 +29,10 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.root
 
 ONLY_ACKS = "tcp flags & (syn | rst) == 0"
+REPEATED_REQUESTS = "tcp flags & psh == psh numgen inc mod 1000000 > 0"
+FAMILIES = pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
+KEEPALIVES = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+              (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 60)]
 
 
 @pytest.fixture
@@ -88,6 +91,21 @@ def drop_client_segments(fleet, match, table="loss"):
         type filter hook forward priority 0; iif clients tcp dport {SERVICE_PORT} {match} drop; }}; }}""")
     yield
     fleet.router.run_command("nft", "delete", "table", "inet", table)
+
+
+def drop_peer_packets(fleet, protocols):
+    load_ruleset(fleet.router, f"""table inet peers {{ chain forward {{ type filter hook forward priority 0;
+        meta l4proto {{ {protocols} }} th dport {PEER_PORT} drop; }}; }}""")
+
+
+def greet_clients(fleet):
+    for server in fleet.servers:
+        server.replace_listener()
+        server.application = Application(server.listener, "greeting")
+
+
+def check_greetings(sessions):
+    assert [receive_exactly(session, len(GREETING)) for session in sessions] == [GREETING] * len(sessions)
 
 
 def make_segment(source_port, flags):
@@ -297,7 +315,7 @@ def test_a_later_segment_opens_a_connection_whose_request_has_awaited_the_feeds(
     """The bare ACK and the request's retransmissions are lost. The ACK of a repeated SYN-ACK is not."""
     pair.start_daemons()
     server, peer = pair.servers
-    with drop_client_segments(pair, "tcp flags & psh == psh numgen inc mod 1000000 > 0", "retransmissions"):
+    with drop_client_segments(pair, REPEATED_REQUESTS, "retransmissions"):
         with drop_client_segments(pair, "tcp flags == ack"):
             session = pair.connect(service)
             send_requests([session])
@@ -320,37 +338,61 @@ def test_a_session_that_moves_before_its_first_request_opens_once(pair):
     assert [len(server.application.peers) for server in pair.servers] == [8, 0]
 
 
-def capture_served_request(fleet, family):
-    """The packet of a session's first request. The session is aborted."""
+@contextlib.contextmanager
+def capture_client_segments(fleet, family):
+    """Yield a function that returns the clients' next segment with a TCP flag."""
     fleet.clients.run_command("ethtool", "-K", INTERFACE, "tx", "off")
     with fleet.clients.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
         capture.bind((INTERFACE, 3))
-        session = fleet.connect(SERVICES[family])
-        session.sendall(b"request")
-        assert receive_exactly(session, 7) == b"request"
-        request = next(data for data in iter(lambda: capture.recv(2048), b"") if data.endswith(b"request"))
+        packets = ((IP, IPv6)[family](data) for data in iter(lambda: capture.recv(2048), b"")
+                   if data[0] >> 4 == (4, 6)[family])
+        yield lambda flag: next(packet for packet in packets if TCP in packet
+                                and packet[TCP].dport == SERVICE_PORT and flag in packet[TCP].flags)
+
+
+def capture_served_request(fleet, family, source_port=0):
+    """The packet of a session's first request. The session is aborted."""
+    with capture_client_segments(fleet, family) as take_segment:
+        session = fleet.connect(SERVICES[family], source_port)
+        check_sessions([session])
+        request = take_segment("P")
     abort_session(session)
-    return (IP, IPv6)[family](request)
+    return request
 
 
-@parametrize_trigger("is_feed_stale", BrokenPromiseError, "T4: no completion waits for a stale feed")
-def test_a_replayed_request_is_served_once_while_a_process_is_down(pair, is_feed_stale):
+def repeat_packet_until(fleet, packet, condition):
+    wait_until(lambda: send_raw_packets(fleet.clients, [packet]) or condition(), "the packet's effect")
+
+
+@FAMILIES
+@pytest.mark.parametrize("stopped_index", [0, 1], ids=["owner", "other"])
+def test_a_replayed_request_is_served_once_while_a_process_is_down(pair, family, stopped_index):
     pair.start_daemons()
     owner, other = pair.servers
-    if is_feed_stale:
-        other.kill_daemon()
-    request = capture_served_request(pair, 0)
-    if not is_feed_stale:
-        pair.wait_for_entries(other, owner, 1)
-        other.kill_daemon()
+    pair.servers[stopped_index].kill_daemon()
+    running, event = ((other, "forwarded"), (owner, "received"))[stopped_index]
+    requests = [capture_served_request(pair, family) for _ in range(8)]  # so each server arbitrates some
     pair.set_next_hops(other)
-    for _ in range(5):
-        send_raw_packets(pair.clients, [request])
-        time.sleep(0.5)
-    check_promise(pair.count_connections() == 1, "the request was served twice")
+    for request in requests:
+        count = running.count_packets(event)
+        repeat_packet_until(pair, request,
+                            lambda: running.count_packets(event) > count or other.application.peers)
+    assert [len(server.application.peers) for server in pair.servers] == [8, 0]
 
 
-@pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
+@FAMILIES
+def test_servers_that_cannot_reach_each_other_both_serve_a_replayed_request(pair, family):
+    """A limit: the second server cannot tell this from a lost ACK, and must not wait for the first."""
+    pair.start_daemons()
+    drop_peer_packets(pair, "tcp, udp")
+    for server, other in (pair.servers, pair.servers[::-1]):
+        wait_until(lambda: server.get_peer(other)["state"] == "silent", "a silent peer")
+    request = capture_served_request(pair, family)
+    pair.set_next_hops(pair.servers[1])
+    repeat_packet_until(pair, request, lambda: pair.count_connections() == 2)
+
+
+@FAMILIES
 def test_a_replayed_request_is_served_by_no_other_server(pair, family):
     owner, other = pair.servers
     owner.start_daemon(syn_cookies="always")
@@ -417,17 +459,136 @@ def test_a_port_is_reused_again_and_again_after_a_move(pair, service, is_complet
     assert [len(server.application.peers) for server in pair.servers] == [4, 0]
 
 
-@parametrize_trigger("reaches_both", BrokenPromiseError, "T2: no bare ACK waits for the feeds")
-def test_a_repeated_bare_ack_opens_one_connection(pair, reaches_both):
+@FAMILIES
+@pytest.mark.parametrize("syn_cookies, peer_family, has_processes",
+                         [("auto", 4, True), ("always", 6, False)])
+def test_a_repeated_bare_ack_opens_one_connection(create_fleet, family, syn_cookies, peer_family,
+                                                  has_processes):
     """The copy stands for the answer to a repeated SYN-ACK, just after a change of routes."""
+    fleet = create_fleet(peer_family=peer_family)
+    greet_clients(fleet)
+    first, second, _ = fleet.servers
+    fleet.set_next_hops(first)
+    fleet.start_daemons(syn_cookies=syn_cookies)
+    for server in [] if has_processes else fleet.servers:
+        server.kill_daemon()
+    load_ruleset(fleet.router, f"""table {("ip", "ip6")[family]} copies {{ chain copy {{
+        type filter hook prerouting priority 0;
+        iif clients tcp flags == ack dup to {second.addresses[family]} device {second.router_interface};
+        }}; }}""")
+    sessions = [fleet.connect(SERVICES[family]) for _ in range(30)]
+    check_greetings(sessions)
+    assert fleet.count_sockets() == len(sessions)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_segments_that_arrive_before_the_arbiters_answer_are_not_lost(pair, service):
+    """The router delays the queries until the client has sent three segments, and drops all later ones."""
+    pair.start_daemons(syn_cookies="always")
+    server = pair.servers[0]
+    pair.clients.run_command("ethtool", "-K", INTERFACE, "tx", "off")
+    capture = pair.enter_context(pair.router.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+    capture.bind((server.router_interface, 0x0800))
+
+    def open_through_arbiter():
+        """False if the server is its own arbiter, or if this machine has stalled between the segments."""
+        drop_peer_packets(pair, "udp")
+        with drop_client_segments(pair, "tcp flags & psh == psh numgen inc mod 1000000 > 2"):
+            session = pair.connect(service, options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
+            for part in (b"a", b"b", b"c"):
+                session.sendall(part)
+            pair.router.run_command("nft", "delete", "table", "inet", "peers")
+            queries = []
+            while select.select([capture], [], [], 0)[0]:
+                if (packet := IP(capture.recv(2048))).proto == socket.IPPROTO_UDP:
+                    queries.append(packet)
+            send_raw_packets(pair.router, queries)
+            port = session.getsockname()[1].to_bytes(2, "big") + SERVICE_PORT.to_bytes(2, "big")
+            if {b"a", b"b", b"c"} - {bytes(query)[-1:] for query in queries if port in bytes(query)}:
+                return False
+            assert receive_exactly(session, 3) == b"abc"
+            return True
+
+    wait_until(open_through_arbiter, "a connection whose segments have followed its query")
+
+
+def test_clients_that_wait_for_a_greeting_are_served_if_no_arbiter_answers(pair):
+    greet_clients(pair)
+    pair.start_daemons(syn_cookies="always")
+    drop_peer_packets(pair, "udp")
+    check_greetings([pair.connect(service) for service in SERVICES * 20])
+    server = pair.servers[0]
+    assert server.count_packets("queried") > 0 and server.count_packets("unarbitrated") > 0
+    wait_until(lambda: "UDP port" in "".join(server.get_directory()["problems"]), "the problem")
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_moved_handshake_needs_its_first_segment_only_once(pair, service):
+    """The bare ACK and the request's retransmissions are lost, and the flow moves twice."""
     pair.start_daemons()
-    target = pair.servers[reaches_both]
-    load_ruleset(pair.router, f"""table ip copies {{ chain copy {{ type filter hook prerouting priority 0;
-        iif clients tcp flags == ack dup to {target.addresses[0]} device {target.router_interface}; }}; }}""")
-    sessions = [pair.connect(SERVICES[0]) for _ in range(10)]
-    check_sessions(sessions)
-    time.sleep(1)
-    check_promise(pair.count_connections() == len(sessions), "a connection was opened twice")
+    first, second = pair.servers
+    with drop_client_segments(pair, "tcp flags == ack"):
+        with drop_client_segments(pair, REPEATED_REQUESTS, "retransmissions"):
+            session = pair.connect(service)
+            pair.set_next_hops(second)
+            send_requests([session])
+            wait_until(lambda: pair.count_connections() == 1, "the connection")
+            pair.set_next_hops(first)
+        check_replies([session])
+    assert [len(server.application.peers) for server in pair.servers] == [0, 1]
+
+
+@FAMILIES
+def test_a_reset_ends_a_handshake_whose_request_awaits_the_feeds(pair, family):
+    pair.start_daemons()
+    server = pair.servers[0]
+
+    def abort_waiting_request():
+        """Return the request, unless a stall of this machine has let it open before its RST."""
+        with drop_client_segments(pair, "tcp flags & syn == 0"):
+            with capture_client_segments(pair, family) as take_segment:
+                session = pair.connect(SERVICES[family])
+                send_requests([session])
+                request = take_segment("P")
+                abort_session(session)
+                reset = take_segment("R")
+        opening_count = server.count_decisions("accepted")
+        send_raw_packets(pair.clients, [request, reset])
+        return (request, opening_count) if server.count_decisions("accepted") == opening_count else None
+
+    request, opening_count = wait_until(abort_waiting_request, "an aborted handshake")
+    repeat_packet_until(pair, request, lambda: server.count_decisions("replay") > 2
+                        or server.count_decisions("accepted") > opening_count)
+    assert server.count_decisions("accepted") == opening_count
+
+
+@pytest.mark.slow
+def test_a_client_reuses_a_silent_servers_tuple_but_no_request_is_served_again(pair):
+    pair.start_daemons(syn_cookies="always")  # as behind a filter, no half-open socket shows a new handshake
+    owner, other = pair.servers
+    ports = range(20_000, 20_008)
+    requests = [capture_served_request(pair, port % 2, port) for port in ports]
+    pair.wait_for_entries(other, owner, len(ports))
+    owner.set_isolation(True)
+    pair.set_next_hops(other)
+    wait_until(lambda: other.get_peer(owner)["state"] == "silent", "a silent peer")
+    send_raw_packets(pair.clients, requests)
+    wait_until(lambda: other.count_packets("forwarded") >= len(requests), "the copies")
+    check_sessions([pair.connect(SERVICES[port % 2], port) for port in ports])
+    assert len(other.application.peers) == len(ports)
+
+
+def test_keepalives_open_a_connection_whose_ack_was_lost_but_not_a_moved_one(pair):
+    pair.start_daemons(syn_cookies="always")
+    first, second = pair.servers
+    moved_sessions = [pair.connect(service, options=KEEPALIVES) for service in SERVICES]
+    wait_until(lambda: pair.count_connections() == 2, "the connections")
+    pair.set_next_hops(second)
+    with drop_client_segments(pair, "tcp flags == ack"):
+        sessions = [pair.connect(service, options=KEEPALIVES) for service in SERVICES]
+    wait_until(lambda: pair.count_connections() >= 4, "the connections")
+    check_sessions(sessions + moved_sessions)
+    assert [len(server.application.peers) for server in pair.servers] == [2, 2]
 
 
 def test_xdp_passes_moved_sessions_in_a_flood_and_nothing_forged_is_forwarded(pair):

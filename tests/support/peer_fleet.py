@@ -126,6 +126,9 @@ class PeerServer:
     def count_packets(self, event):
         return self.get_status()["counters"]["forwarding"][event]
 
+    def count_decisions(self, reason):
+        return self.get_status()["counters"]["admission_decisions"][reason]
+
     def set_isolation(self, is_isolated):
         for family in ("-4", "-6"):
             self._fleet.router.run_command("ip", family, "rule", "add" if is_isolated else "delete",
@@ -171,9 +174,9 @@ class PeerFleet(Testbed):
                                                                     for server in servers)
                              for family, address in enumerate(SERVICE_ADDRESSES)))
 
-    def connect(self, service, source_port=0):
+    def connect(self, service, source_port=0, options=()):
         if source_port == 0:
-            return self.enter_context(open_connection(self.clients, parse_endpoint(service)))
+            return self.enter_context(open_connection(self.clients, parse_endpoint(service), options=options))
         session = self.enter_context(self.clients.create_socket(get_family(parse_endpoint(service)[0])))
         session.settimeout(TIMEOUT_S)
         session.bind(("", source_port))
@@ -191,6 +194,11 @@ class PeerFleet(Testbed):
 
     def count_connections(self):
         return sum(len(server.application.peers) for server in self.servers)
+
+    def count_sockets(self):
+        return sum(len(server.namespace.run_command("ss", "-Htn", "state", "established",
+                                                    f"sport = :{SERVICE_PORT}").splitlines())
+                   for server in self.servers)
 
     def count_packets(self, event):
         return sum(server.count_packets(event) for server in self.servers)

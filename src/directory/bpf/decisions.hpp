@@ -2,7 +2,7 @@
 // (docs/forwarding.md). Callers check find_enabled_state() first.
 #pragma once
 
-#include "directory/bpf/maps.hpp"
+#include "directory/bpf/arbitration.hpp"
 #include "packet/segment.hpp"
 
 namespace syntick::directory {
@@ -17,25 +17,6 @@ enum class Capacity : uint32_t {
   kNone,
 };
 
-SYNTICK_INLINE int64_t get_time_ms() { return bpf::get_monotonic_ns() / 1'000'000; }
-
-SYNTICK_INLINE Arrival* find_arrival(uint64_t fingerprint, bool is_completion) {
-  return find_value(dir_arrivals, (fingerprint >> 16) % kArrivalCount + (is_completion ? kArrivalCount : 0));
-}
-
-SYNTICK_INLINE Arrival* record_arrival(uint64_t fingerprint, uint32_t acknowledgement, bool is_completion) {
-  Arrival* arrival = find_arrival(fingerprint, is_completion);
-  if (arrival != nullptr &&
-      (arrival->fingerprint != fingerprint || arrival->acknowledgement != acknowledgement)) {
-    arrival->time_ms = get_time_ms();
-    arrival->owner = kNoOwner;
-    bpf::discard_loaded_values();
-    arrival->acknowledgement = acknowledgement;
-    arrival->fingerprint = fingerprint;
-  }
-  return arrival;
-}
-
 // If the packet misses the forwarding program, its type makes Linux drop it instead of resetting its session.
 SYNTICK_INLINE int request_forwarding(__sk_buff* packet, Owner owner, ForwardingKind kind) {
   packet->tc_index = make_send_index(owner, kind);
@@ -43,33 +24,49 @@ SYNTICK_INLINE int request_forwarding(__sk_buff* packet, Owner owner, Forwarding
   return TC_ACT_UNSPEC;
 }
 
-// The peer that has just got the flow's completion from this server, and may not have claimed it yet.
-SYNTICK_INLINE Owner find_recent_handoff(const DirectoryState& state, uint64_t fingerprint) {
-  if (state.last_handoff_ms + kMaxFeedLagMs < state.current_until_ms) [[likely]]
-    return kNoOwner;
-  const Arrival* arrival = find_arrival(fingerprint, true);
-  return arrival != nullptr && arrival->fingerprint == fingerprint &&
-                 arrival->time_ms + kMaxFeedLagMs >= get_time_ms()
-             ? arrival->owner
-             : kNoOwner;
+// A packet is forwarded to its session once.
+SYNTICK_INLINE int forward_to_owner(__sk_buff* packet, Owner owner) {
+  if (is_received(packet, ForwardingKind::kMoved)) return drop_packet(PacketEvent::kNotOwner);
+  return request_forwarding(packet, owner % kOwnerCount, ForwardingKind::kMoved);
 }
 
-// Call it before the cookie is checked. `is_half_open`: Linux has answered a SYN on the tuple. Returns kLocal
-// or the verdict.
-SYNTICK_INLINE int route_segment(__sk_buff* packet, const Flow& flow, bool is_half_open) {
+// Call it before the cookie is checked. `is_half_open`: Linux has answered a SYN on the tuple.
+// `is_new_handshake()` is asked only on a silent server's tuple. Returns kLocal or the verdict.
+SYNTICK_INLINE int route_segment(__sk_buff* packet, const Segment& segment, bool is_half_open,
+                                 auto is_new_handshake) {
+  // Shorter than the interval of the process's repeats, which route_completion() must see.
+  constexpr uint32_t kQueryFollowingMs = 100;
   const DirectoryState* state = find_value(dir_state, 0);
-  if (state == nullptr || packet->tc_index == make_received_index(ForwardingKind::kHandoff)) return kLocal;
-  const uint64_t fingerprint = hash_session(bpf::get_words(flow));
-  const Owner owner = look_up_owner(fingerprint, false);
-  const bool is_received = packet->tc_index == make_received_index(ForwardingKind::kMoved);
-  if (const Owner receiver = find_recent_handoff(*state, fingerprint);
-      receiver >= kFirstPeer && receiver != owner)
-    return request_forwarding(packet, receiver, ForwardingKind::kHandoff);
-  if (owner < kFirstPeer) return kLocal;
-  // The client has just sent its SYN here, so it reuses the tuple of a server that may be dead.
-  if (is_half_open && !state->routes[bpf::make_opaque(owner) % kOwnerCount].is_current) return kLocal;
-  if (is_received) return drop_packet(PacketEvent::kNotOwner);
-  return request_forwarding(packet, owner, ForwardingKind::kMoved);
+  if (state == nullptr || is_received(packet, ForwardingKind::kHandoff)) return kLocal;
+  const uint64_t fingerprint = hash_session(bpf::get_words(segment.flow));
+  Owner owner = look_up_owner(fingerprint, false);
+  const Completion* completion = find_completion(fingerprint);
+  if (completion != nullptr && completion->fingerprint != fingerprint) completion = nullptr;
+  if (owner >= kFirstPeer) {
+    // A client that reuses the tuple of a server that may be dead must not wait for it. The arbiter still
+    // knows that server's own handshake.
+    const PeerRoute& route = state->routes[bpf::make_opaque(owner) % kOwnerCount];
+    if ((is_half_open && !route.is_current) ||
+        (route.is_silent &&
+         ((completion != nullptr && completion->acknowledgement == segment.acknowledgement &&
+           completion->has_query()) ||
+          is_new_handshake())))
+      owner = kNoOwner;
+  }
+  // Until its claim arrives, a connection's segments follow its completion.
+  if (completion != nullptr) {
+    const uint32_t age_ms = get_time_ms() - completion->send_time_ms;
+    const Owner receiver = completion->receiver;
+    if (age_ms <= kMaxFeedLagMs && receiver >= kFirstPeer && receiver != owner)
+      return request_forwarding(packet, receiver % kOwnerCount, ForwardingKind::kHandoff);
+    if (age_ms <= kMaxFeedLagMs && completion->winner >= kFirstPeer && owner == kNoOwner)
+      return forward_to_owner(packet, completion->winner);
+    if (age_ms < kQueryFollowingMs && completion->winner == kNoOwner && completion->has_query() &&
+        owner < kFirstPeer && completion->acknowledgement == segment.acknowledgement) {
+      return request_forwarding(packet, get_arbiter(*state, segment.acknowledgement), ForwardingKind::kQuery);
+    }
+  }
+  return owner < kFirstPeer ? kLocal : forward_to_owner(packet, owner);
 }
 
 SYNTICK_BPF_FUNCTION int queue_opening(const Words<Flow>* flow) {
@@ -88,11 +85,34 @@ SYNTICK_BPF_FUNCTION int queue_opening(const Words<Flow>* flow) {
 
 SYNTICK_INLINE void claim_session(const Flow& flow) { queue_opening(bpf::get_words(flow)); }
 
-// A client may have sent the bare ACK to a peer, which opened the connection. So a completion with more waits
-// for the feeds, by means of its retransmission. A stale feed delays nobody.
-SYNTICK_INLINE bool must_await_feeds(const DirectoryState& state, const Arrival& arrival, int64_t now_ms) {
-  return arrival.time_ms >= state.current_until_ms && now_ms - state.current_until_ms < kMaxFeedLagMs &&
-         now_ms - arrival.time_ms < kMaxFeedLagMs / 2;
+// A client may have sent the bare ACK to a peer, which opened the connection. The arbiter knows that, unless
+// it has just changed. So a completion with more also waits for the feeds. A stale feed delays nobody.
+SYNTICK_INLINE bool must_await_feeds(const DirectoryState& state, const Segment& segment,
+                                     const Completion& completion, int64_t now_ms) {
+  return (segment.payload_size != 0 || (segment.flags & kFin) != 0) && !completion.has_query() &&
+         completion.time_ms >= state.current_until_ms && now_ms - state.current_until_ms < kMaxFeedLagMs &&
+         now_ms - completion.time_ms < kCompletionTimeoutMs;
+}
+
+// Returns the verdict if the packet has become a query. Otherwise it sets the winner, and returns kLocal.
+SYNTICK_INLINE int ask_arbiter(__sk_buff* packet, DirectoryState& state, Completion& completion,
+                               int64_t now_ms) {
+  const Owner arbiter = get_arbiter(state, completion.acknowledgement);
+  if (arbiter < kFirstPeer) {
+    completion.winner = grant_handshake(completion.fingerprint, completion.acknowledgement, kSelf);
+    return kLocal;
+  }
+  // The feeds may have used up the whole timeout.
+  if ((completion.has_query() && now_ms - completion.time_ms >= kCompletionTimeoutMs) ||
+      !start_query(state.routes[arbiter], now_ms)) {
+    count_event(PacketEvent::kUnarbitrated);
+    completion.winner = kSelf;
+    return kLocal;
+  }
+  completion.send_time_ms = now_ms;
+  completion.interface_index = packet->ifindex;
+  call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, completion.mac_addresses, sizeof(completion.mac_addresses));
+  return request_forwarding(packet, arbiter, ForwardingKind::kQuery);
 }
 
 SYNTICK_INLINE Owner select_handoff_peer(const DirectoryState& state, uint64_t fingerprint, int64_t now_ms) {
@@ -105,24 +125,27 @@ SYNTICK_INLINE Owner select_handoff_peer(const DirectoryState& state, uint64_t f
 SYNTICK_INLINE int route_completion(__sk_buff* packet, const Segment& segment, Capacity capacity) {
   DirectoryState* state = find_value(dir_state, 0);
   const uint64_t fingerprint = hash_session(bpf::get_words(segment.flow));
-  Arrival* arrival = record_arrival(fingerprint, segment.acknowledgement, true);
-  if (state == nullptr || arrival == nullptr) return kLocal;
-  if (arrival->owner == kNoOwner && packet->tc_index != make_received_index(ForwardingKind::kHandoff)) {
+  Completion* completion = record_completion(fingerprint, segment.acknowledgement);
+  if (state == nullptr || completion == nullptr) return kLocal;
+  if (is_received(packet, ForwardingKind::kHandoff)) completion->winner = completion->receiver = kSelf;
+  if (completion->receiver == kNoOwner) {
     const bool is_unclaimed = look_up_owner(fingerprint, false) != kSelf;
     const int64_t now_ms = get_time_ms();
-    if (is_unclaimed && (segment.payload_size != 0 || (segment.flags & kFin) != 0) &&
-        must_await_feeds(*state, *arrival, now_ms))
-      return drop_packet(PacketEvent::kAwaitingFeeds);
-    // This server may be holding the completion of a session that it has claimed.
-    if (capacity == Capacity::kNone || (is_unclaimed && capacity == Capacity::kLastResort)) {
-      arrival->owner = select_handoff_peer(*state, fingerprint, now_ms);
-      if (arrival->owner != kNoOwner) state->last_handoff_ms = arrival->time_ms = now_ms;
+    if (completion->winner == kNoOwner) {
+      if (is_unclaimed && must_await_feeds(*state, segment, *completion, now_ms))
+        return drop_packet(PacketEvent::kAwaitingFeeds);
+      if (const int verdict = ask_arbiter(packet, *state, *completion, now_ms); verdict != kLocal)
+        return verdict;
     }
+    completion->send_time_ms = now_ms;
+    if (completion->winner >= kFirstPeer) return forward_to_owner(packet, completion->winner);
+    // This server may be holding the completion of a session that it has claimed.
+    if (capacity == Capacity::kNone || (is_unclaimed && capacity == Capacity::kLastResort))
+      completion->receiver = select_handoff_peer(*state, fingerprint, now_ms);
   }
-  const Owner owner = arrival->owner;
-  if (owner >= kFirstPeer && packet->tc_index != make_received_index(ForwardingKind::kHandoff))
-    return request_forwarding(packet, owner % kOwnerCount, ForwardingKind::kHandoff);
-  arrival->owner = kSelf;
+  if (const Owner receiver = completion->receiver; receiver >= kFirstPeer)
+    return request_forwarding(packet, receiver % kOwnerCount, ForwardingKind::kHandoff);
+  completion->winner = completion->receiver = kSelf;
   claim_session(segment.flow);
   return kLocal;
 }
@@ -133,12 +156,21 @@ SYNTICK_INLINE bool is_absence_proven(const Segment& segment) {
   if (state == nullptr || (segment.flags & (kSyn | kRst)) != 0) return true;
   const int64_t complete_until_ms = state->complete_until_ms;  // before the lookup, which it must cover
   const uint64_t fingerprint = hash_session(bpf::get_words(segment.flow));
-  const Arrival* arrival = record_arrival(fingerprint, segment.acknowledgement, false);
-  if (arrival != nullptr && arrival->time_ms < complete_until_ms &&
-      look_up_owner(fingerprint, false) < kFirstPeer)
-    return true;
+  Arrival* arrival = find_value(dir_arrivals, (fingerprint >> 16) % kArrivalCount);
+  if (arrival == nullptr) return true;
+  if (arrival->fingerprint != fingerprint || arrival->acknowledgement != segment.acknowledgement) {
+    arrival->time_ms = get_time_ms();
+    bpf::discard_loaded_values();
+    arrival->acknowledgement = segment.acknowledgement;
+    arrival->fingerprint = fingerprint;
+  }
+  if (arrival->time_ms < complete_until_ms && look_up_owner(fingerprint, false) < kFirstPeer) return true;
   count_event(PacketEvent::kAwaitingFeeds);
   return false;
+}
+
+SYNTICK_INLINE bool is_own_session(const Flow& flow) {
+  return look_up_owner(hash_session(bpf::get_words(flow)), false) == kSelf;
 }
 
 // For XDP, which must leave such a segment to the tc programs.

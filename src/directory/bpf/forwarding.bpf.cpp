@@ -1,6 +1,7 @@
 // The tc ingress program that runs after the steering program (docs/forwarding.md). It sends the segments
-// that one has marked, and "packet too big" errors, to their session's server, and unwraps what peers have
-// sent.
+// that one has marked, and "packet too big" errors, to their session's server, unwraps what peers have
+// sent, and answers their queries.
+#include "directory/bpf/arbitration.hpp"
 #include "directory/bpf/splitting.hpp"
 
 namespace syntick::directory {
@@ -10,6 +11,9 @@ SYNTICK_BPF_PERSISTENT(dir_state);
 SYNTICK_BPF_PERSISTENT(dir_table);
 SYNTICK_BPF_PERSISTENT(dir_openings);
 SYNTICK_BPF_PERSISTENT(dir_arrivals);
+SYNTICK_BPF_PERSISTENT(dir_completions);
+SYNTICK_BPF_PERSISTENT(dir_grants);
+SYNTICK_BPF_PERSISTENT(dir_owners);
 
 namespace {
 
@@ -21,18 +25,29 @@ SYNTICK_INLINE const PeerRoute& get_route(const DirectoryState& state, uint32_t 
   return state.routes[bpf::make_opaque(send_index) % kOwnerCount];
 }
 
+// The first word of the tunnel's header.
+SYNTICK_INLINE uint32_t make_label(ServerId id, ForwardingKind kind) {
+  return id << 8 | static_cast<uint32_t>(kind);
+}
+
+SYNTICK_INLINE Owner find_owner(const DirectoryState& state, ServerId id) {
+  if (id == state.server_id) return kSelf;
+  const Owner* owner = find_value(dir_owners, id);
+  return owner == nullptr ? kNoOwner : *owner;
+}
+
 }  // namespace
 
 // It cannot cover the rest of the segment, because GSO copies one tunnel header to every part. So a captured
 // tag lets its holder send segments of one flow to one server, as anyone can who forges that flow.
 SYNTICK_BPF_FUNCTION uint64_t compute_tag(uint64_t key_low, uint64_t key_high, const Words<Flow>* flow,
-                                          uint32_t kind) {
+                                          uint32_t label) {
   if (flow == nullptr) return 0;
   SipHasher<uint64_t> hasher({key_low, key_high});
   SYNTICK_UNROLL
   for (int index = 0; index < 8; index += 2)
     hasher.add_word(flow->words[index] | uint64_t{flow->words[index + 1]} << 32);
-  hasher.add_word(flow->words[8] | uint64_t{kind} << 32);
+  hasher.add_word(flow->words[8] | uint64_t{label} << 32);
   return hasher.finish_hash(40);
 }
 
@@ -64,15 +79,14 @@ SYNTICK_BPF_FUNCTION int store_tunnel_headers(__sk_buff* packet, const Words<Flo
   const DirectoryState* state = find_value(dir_state, 0);
   if (state == nullptr) return false;
   const PeerRoute& route = get_route(*state, send_index);
-  const auto kind = static_cast<uint32_t>((send_index & kHandoffFlag) != 0 ? ForwardingKind::kHandoff
-                                                                           : ForwardingKind::kMoved);
-  const uint64_t tag = compute_tag(route.tunnel_key.low, route.tunnel_key.high, flow, kind);
+  const uint32_t label = make_label(state->server_id, get_kind(send_index));
+  const uint64_t tag = compute_tag(route.tunnel_key.low, route.tunnel_key.high, flow, label);
   const bool is_ipv4 = route.endpoint.address.is_ipv4();
   const uint32_t udp_offset = kEthernetHeaderSize + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   const uint32_t udp_size = packet->len - udp_offset;
   // The source port spreads the sessions over links and receive queues.
   const uint32_t ports = (0xc000 | (hash_session(flow) & 0x3fff)) << 16 | route.endpoint.port;
-  const uint32_t tunnel[] = {__builtin_bswap32(ports), __builtin_bswap16(udp_size), __builtin_bswap32(kind),
+  const uint32_t tunnel[] = {__builtin_bswap32(ports), __builtin_bswap16(udp_size), __builtin_bswap32(label),
                              static_cast<uint32_t>(tag), static_cast<uint32_t>(tag >> 32)};
   if (!store_bytes(packet, udp_offset, tunnel)) return false;
   if (!is_ipv4) {
@@ -121,8 +135,11 @@ SYNTICK_BPF_FUNCTION int send_to_peer(__sk_buff* packet, uint32_t send_index) {
       packet->tc_index = send_index | kTailFlag;
       call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS});
     }
-    count_event((send_index & kHandoffFlag) != 0 ? PacketEvent::kHandedOff : PacketEvent::kForwarded);
-    look_up_owner(hash_session(bpf::get_words(inner.flow)), true);
+    const ForwardingKind kind = get_kind(send_index);
+    count_event(kind == ForwardingKind::kQuery     ? PacketEvent::kQueried
+                : kind == ForwardingKind::kHandoff ? PacketEvent::kHandedOff
+                                                   : PacketEvent::kForwarded);
+    if (kind != ForwardingKind::kQuery) look_up_owner(hash_session(bpf::get_words(inner.flow)), true);
   }
   packet->tc_index = 0;
   if ((must_split && !keep_segment_part(packet, kEthernetHeaderSize + overhead, bpf::get_words(inner),
@@ -138,6 +155,59 @@ SYNTICK_INLINE bool is_service_interface(const DirectoryState& state, uint32_t i
     if (index == interface_index) return true;
   }
   return false;
+}
+
+// Sends a query back with the winner's id. Its headers stay in place, because an aggregate cannot be wrapped
+// twice. Returns the verdict.
+SYNTICK_BPF_FUNCTION int answer_query(__sk_buff* packet, const Words<SessionPacket>* query, ServerId asker_id,
+                                      int is_ipv4) {
+  const DirectoryState* state = find_value(dir_state, 0);
+  if (state == nullptr || query == nullptr) return TC_ACT_SHOT;
+  const SessionPacket& inner = bpf::get_value(query);
+  const Owner asker = find_owner(*state, asker_id);
+  if (asker < kFirstPeer) return drop_packet(PacketEvent::kFailed);
+  const Owner winner =
+      grant_handshake(hash_session(bpf::get_words(inner.flow)), inner.acknowledgement, asker);
+  const PeerRoute& route = get_route(*state, asker);
+  const uint32_t label = make_label(winner == kSelf ? state->server_id : get_route(*state, winner).server_id,
+                                    ForwardingKind::kAnswer);
+  const uint64_t tag =
+      compute_tag(route.tunnel_key.low, route.tunnel_key.high, bpf::get_words(inner.flow), label);
+  const uint32_t header[] = {__builtin_bswap32(label), static_cast<uint32_t>(tag),
+                             static_cast<uint32_t>(tag >> 32)};
+  const uint32_t udp_offset = kEthernetHeaderSize + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+  const auto swap_addresses = [&](auto address) __attribute__((always_inline)) {
+    auto other_address = address;
+    const uint32_t offset = udp_offset - sizeof(address);
+    return load_bytes(packet, offset, address) &&
+           load_bytes(packet, offset - sizeof(address), other_address) &&
+           store_bytes(packet, offset, other_address) &&
+           store_bytes(packet, offset - sizeof(address), address);
+  };
+  if (!(is_ipv4 ? swap_addresses(uint32_t{}) : swap_addresses(Address{})) ||
+      !store_bytes(packet, udp_offset + 2, __builtin_bswap16(route.endpoint.port)) ||
+      !store_bytes(packet, udp_offset + 8, header)) {
+    return drop_packet(PacketEvent::kFailed);
+  }
+  count_event(PacketEvent::kAnswered);
+  return call_helper<BPF_FUNC_redirect_neigh, int>(route.interface_index, nullptr, 0, uint64_t{0});
+}
+
+// Records the winner, and lets the unwrapped packet arrive again as it did before its query. Returns the
+// verdict.
+SYNTICK_BPF_FUNCTION int accept_answer(__sk_buff* packet, uint64_t fingerprint, uint32_t acknowledgement,
+                                       ServerId winner_id) {
+  DirectoryState* state = find_value(dir_state, 0);
+  Completion* completion = find_completion(fingerprint);
+  if (state == nullptr || completion == nullptr) return TC_ACT_SHOT;
+  state->routes[get_arbiter(*state, acknowledgement)].query_time_ms = 0;
+  const Owner winner = find_owner(*state, winner_id);
+  if (winner == kNoOwner || completion->fingerprint != fingerprint ||
+      completion->acknowledgement != acknowledgement || !store_bytes(packet, 0, completion->mac_addresses)) {
+    return drop_packet(PacketEvent::kFailed);
+  }
+  if (completion->winner == kNoOwner) completion->winner = winner;
+  return call_helper<BPF_FUNC_redirect, int>(completion->interface_index, uint64_t{BPF_F_INGRESS});
 }
 
 // For a UDP datagram to the directory's port. Its packet arrives again, so that the steering program, the
@@ -161,6 +231,9 @@ SYNTICK_BPF_FUNCTION int receive_from_peer(__sk_buff* packet, int is_ipv4) {
     count_event(PacketEvent::kBadTag);
     return TC_ACT_UNSPEC;  // it may be in transit to another host
   }
+  const auto kind = static_cast<ForwardingKind>(header[0] >> 24);
+  const ServerId id = __builtin_bswap32(header[0]) >> 8;
+  if (kind == ForwardingKind::kQuery) return answer_query(packet, bpf::get_words(inner), id, is_ipv4);
   const bool is_inner_ipv4 = inner.flow.is_ipv4();
   if (call_helper<BPF_FUNC_skb_adjust_room>(
           packet, -static_cast<int32_t>(overhead), BPF_ADJ_ROOM_MAC,
@@ -168,9 +241,11 @@ SYNTICK_BPF_FUNCTION int receive_from_peer(__sk_buff* packet, int is_ipv4) {
       !store_bytes(packet, kEthernetHeaderSize - 2, get_ether_type(is_inner_ipv4))) {
     return drop_packet(PacketEvent::kFailed);
   }
+  const uint64_t fingerprint = hash_session(bpf::get_words(inner.flow));
+  packet->tc_index = make_received_index(kind);
+  if (kind == ForwardingKind::kAnswer) return accept_answer(packet, fingerprint, inner.acknowledgement, id);
   count_event(PacketEvent::kReceived);
-  look_up_owner(hash_session(bpf::get_words(inner.flow)), true);
-  packet->tc_index = make_received_index(static_cast<ForwardingKind>(header[0] >> 24));
+  look_up_owner(fingerprint, true);
   uint32_t interface_index = packet->ifindex;
   if (!is_service_interface(*state, interface_index)) {
     interface_index = state->service_interface_indexes[0];

@@ -16,6 +16,7 @@ struct SessionPacket {
   // From the IP header. Both are 0 for an error, and for a fragment.
   uint32_t tcp_offset;
   uint32_t payload_offset;
+  uint32_t acknowledgement;
 };
 
 SYNTICK_INLINE bool load_bytes(__sk_buff* packet, uint32_t offset, auto& value) {
@@ -54,8 +55,11 @@ SYNTICK_BPF_FUNCTION int read_session_packet(__sk_buff* packet, uint32_t offset,
   offset += header.header_size;
   if (!load_bytes(packet, offset, start)) return false;
   SessionPacket& result = bpf::get_value(output);
-  result = {
-      {header.source, header.destination, load_be16(start), load_be16(start + 2)}, header.total_size, 0, 0};
+  result = {{header.source, header.destination, load_be16(start), load_be16(start + 2)},
+            header.total_size,
+            0,
+            0,
+            load_be32(start + 8)};
   if (header.protocol == kProtocolTcp) {
     if (header.is_fragment) return true;
     result.tcp_offset = header.header_size;

@@ -36,28 +36,51 @@ struct Arrival {
   uint64_t fingerprint;
   int64_t time_ms;
   uint32_t acknowledgement;
-  Owner owner;  // to which this server gave the completion
 };
 inline constexpr uint32_t kArrivalCount = 1 << 15;
+
+// What has become of a valid completion.
+struct Completion {
+  uint64_t fingerprint = 0;
+  int64_t time_ms = 0;  // of its first arrival
+  uint32_t acknowledgement = 0;
+  uint32_t send_time_ms = 0;     // when it last went to a peer
+  uint16_t winner = kNoOwner;    // to which it was granted
+  uint16_t receiver = kNoOwner;  // to which this server, having won it, has given it
+  // Of its last query, for the answer.
+  uint32_t interface_index = 0;
+  uint32_t mac_addresses[3] = {};
+
+  SYNTICK_INLINE bool has_query() const { return interface_index != 0; }
+};
+inline constexpr uint32_t kCompletionCount = 1 << 14;
+// Covers a cookie's 200 s at 650 connections/s for each server.
+inline constexpr uint32_t kGrantBucketCount = 1 << 14;
 
 SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, DirectoryState, 1, BPF_F_MMAPABLE> dir_state{};
 SYNTICK_BPF_MAP LargestTable dir_table{};
 SYNTICK_BPF_MAP OpeningQueue dir_openings{};
-// The second half is for valid cookies, which forged segments must not evict.
-SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, Arrival, 2 * kArrivalCount> dir_arrivals{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, Arrival, kArrivalCount> dir_arrivals{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, Completion, kCompletionCount> dir_completions{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, Bucket, kGrantBucketCount> dir_grants{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_HASH, ServerId, Owner, kOwnerCount> dir_owners{};
 SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint64_t, kPacketEventCount> dir_counts{};
 
 // The steering program and the forwarding program, which runs after it, tell each other about a packet in its
 // tc_index. From kReceivedIndex plus the ForwardingKind: a peer has forwarded it. From kSendIndex, see
 // make_send_index(): it is to be forwarded.
-inline constexpr uint32_t kReceivedIndex = 0xdff0;
-inline constexpr uint32_t kSendIndex = 0xe000;
-inline constexpr uint32_t kHandoffFlag = kOwnerCount;
-inline constexpr uint32_t kTailFlag =
-    2 * kOwnerCount;  // a copy that is to become a split segment's second part
+inline constexpr uint32_t kReceivedIndex = 0xbff0;
+inline constexpr uint32_t kSendIndex = 0xc000;
+// Of a copy that is to become a split segment's second part.
+inline constexpr uint32_t kTailFlag = 4 * kOwnerCount;
 
+// Not for kAnswer.
 SYNTICK_INLINE uint32_t make_send_index(Owner owner, ForwardingKind kind) {
-  return kSendIndex | (kind == ForwardingKind::kHandoff ? kHandoffFlag : 0) | owner;
+  return kSendIndex | static_cast<uint32_t>(kind) * kOwnerCount | owner;
+}
+
+SYNTICK_INLINE ForwardingKind get_kind(uint32_t send_index) {
+  return static_cast<ForwardingKind>(send_index % kTailFlag / kOwnerCount);
 }
 
 SYNTICK_INLINE bool is_marked_for_peer(const __sk_buff* packet) {
@@ -66,6 +89,21 @@ SYNTICK_INLINE bool is_marked_for_peer(const __sk_buff* packet) {
 
 SYNTICK_INLINE uint32_t make_received_index(ForwardingKind kind) {
   return kReceivedIndex + static_cast<uint32_t>(kind);
+}
+
+SYNTICK_INLINE bool is_query(const __sk_buff* packet) {
+  return is_marked_for_peer(packet) && get_kind(packet->tc_index) == ForwardingKind::kQuery;
+}
+
+SYNTICK_INLINE bool is_received(const __sk_buff* packet, ForwardingKind kind) {
+  return packet->tc_index == make_received_index(kind);
+}
+
+SYNTICK_INLINE int64_t get_time_ms() { return bpf::get_monotonic_ns() / 1'000'000; }
+
+// It may be another flow's.
+SYNTICK_INLINE Completion* find_completion(uint64_t fingerprint) {
+  return find_value(dir_completions, (fingerprint >> 16) % kCompletionCount);
 }
 
 SYNTICK_INLINE DirectoryState* find_enabled_state() {

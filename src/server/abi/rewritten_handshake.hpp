@@ -12,7 +12,7 @@ enum class RewriteState : uint8_t {
   kPrepared,       // the SYN is on its way to Linux
   kSent,           // the rules have accepted it, and a SYN-ACK with the cookie has left
   kAcknowledged,   // a completion has arrived
-  kAwaitingFeeds,  // that completion was dropped, because a peer may have its session
+  kAwaitingPeers,  // that completion has not gone on, because a peer may have its session
 };
 
 struct RewrittenHandshake {
@@ -37,6 +37,10 @@ struct RewrittenHandshake {
   // The numbers of the completion.
   SYNTICK_INLINE uint32_t get_sequence() const { return load_be32(header + 8); }
   SYNTICK_INLINE uint32_t get_acknowledgement() const { return load_be32(header + 4) + 1; }
+
+  SYNTICK_INLINE bool awaits_completion() const {
+    return state == RewriteState::kSent || state == RewriteState::kAwaitingPeers;
+  }
 
   SYNTICK_INLINE bool is_in_window(uint32_t client_sequence) const {
     return client_sequence - get_sequence() <= handshake.server.window;

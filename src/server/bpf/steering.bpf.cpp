@@ -240,15 +240,18 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
     if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
       context.cpu_counts = own_counts;
   }
-  scratch.is_rewritten = false;
+  scratch.is_rewritten = scratch.awaits_peers = false;
   scratch.measured_rtt_ms = scratch.socket_mark = 0;
   const Verdict verdict = run_stage(packet, context);
   if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
-  if (verdict == kPass && directory::is_marked_for_peer(packet)) [[unlikely]]
-    return release_half_open_socket(packet);
+  if (scratch.awaits_peers) request_repeat(packet);
+  if (verdict == kPass && directory::is_marked_for_peer(packet)) [[unlikely]] {
+    release_completion(scratch);
+    return directory::is_query(packet) ? kPass : release_half_open_socket(packet);
+  }
   const uint32_t* may_clash = find_value(has_port_clash, 0);
   if (may_clash != nullptr && *may_clash && verdict == kPass && packet->pkt_type == PACKET_HOST) [[unlikely]]
     assign_translated_socket(packet);

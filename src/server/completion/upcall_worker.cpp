@@ -19,9 +19,11 @@ constexpr size_t kMaxDroppedAckCount = 8192;
 
 }  // namespace
 
-UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader)
+UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader,
+                           const directory::Directory& directory)
     : programs_(programs),
       injector_(injector),
+      directory_(directory),
       expired_keys_map_(programs.get_object().get_map_descriptor("expired_keys")),
       key_reader_(key_reader),
       responder_(ServiceSet{}),
@@ -33,6 +35,12 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
                handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
                return ++batch_size_ < kMaxUpcallBatchSize;
              }),
+      repeat_queue_(programs.get_object().get_map_descriptor("repeats"),
+                    [this](std::span<const uint8_t> record) {
+                      const auto& deferral = *reinterpret_cast<const Deferral*>(record.data());
+                      if (!is_settled(deferral)) repeats_.push_back(deferral);
+                      return true;
+                    }),
       former_keys_(programs.get_key_histories()),
       dropped_acks_(kMaxDroppedAckCount),
       filter_evidence_(std::atomic_ref(programs.get_state().heartbeat_ms).load() != 0) {
@@ -64,10 +72,12 @@ void UpcallWorker::run(WorkerContext& context) {
     batch_size_ = 0;
     queue_.read_records();
     if (keys_ != previous_keys) submit_dropped_completions(now_ms);
+    const int64_t repeat_due_ms = repeat_completions(now_ms);
     // In the order of urgency.
     if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
-    const int64_t timeout_ms = std::min(deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms,
-                                        searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs);
+    const int64_t timeout_ms =
+        std::min({deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms, repeat_due_ms - now_ms,
+                  searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs});
     context.wait_for_input(queue_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
   }
 }
@@ -94,7 +104,22 @@ bool UpcallWorker::may_flows_move(int64_t now_ms) {
   return is_unannounced_;
 }
 
+// A client that waits for a greeting, and whose ACK was lost, sends only keepalives. So does an idle session
+// that has moved, which only the directory can rule out. Waiting for a repeat gives a forger no second guess.
+bool UpcallWorker::complete_before_keepalive(Deferral deferral) {
+  if (deferral.reason != Reason::kUnknownSegment || !deferral.retransmission.is_repeat ||
+      deferral.segment.payload_size > 1 || !directory_.is_complete())
+    return false;
+  ++deferral.segment.sequence;
+  if (Handshake handshake; !validate_completion(keys_, deferral.make_public_segment(), handshake) ||
+                           is_settled(deferral) || held_completions_.is_held_as_valid(deferral.segment))
+    return false;
+  inject_segment(deferral, Stage::kArrived);
+  return true;
+}
+
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
+  if (complete_before_keepalive(deferral)) return;
   // A later submission could duplicate a connection that another server has opened meanwhile. One that has
   // waited for the process may not have met the suspension's rule.
   const bool has_waited =
@@ -140,6 +165,23 @@ bool UpcallWorker::submit_due_segments(int64_t now_ms) {
     submit_segment(*due, now_ms);
   }
   return true;
+}
+
+bool UpcallWorker::is_settled(const Deferral& deferral) const {
+  const ReplaySet records = programs_.get_replay_set();
+  return records.contains(deferral.segment) || records.contains(deferral.segment, kAttempted);
+}
+
+// As their clients would retransmit them. Returns when the next one is due.
+int64_t UpcallWorker::repeat_completions(int64_t now_ms) {
+  constexpr int64_t kRepeatIntervalMs = 200;
+  repeat_queue_.read_records();
+  for (; !repeats_.empty(); repeats_.pop_front()) {
+    const Deferral& deferral = repeats_.front();
+    if (now_ms < deferral.time_ms + kRepeatIntervalMs) return deferral.time_ms + kRepeatIntervalMs;
+    if (!is_settled(deferral)) inject_segment(deferral, Stage::kArrived);
+  }
+  return INT64_MAX;
 }
 
 bool UpcallWorker::detect_ack_flood(int64_t now_ms) {

@@ -1,9 +1,12 @@
 // Runs the handler on the segments that the steering program defers, and carries out its decisions.
 #pragma once
 
+#include <deque>
+
 #include "admission/deferral_handler.hpp"
 #include "admission/former_keys.hpp"
 #include "bpf/ring_reader.hpp"
+#include "directory/directory.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
 #include "server/completion/filter_evidence.hpp"
@@ -15,7 +18,8 @@ namespace syntick::server {
 
 class UpcallWorker {
  public:
-  UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader);
+  UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader,
+               const directory::Directory& directory);
 
   void run(WorkerContext& context);
 
@@ -29,9 +33,12 @@ class UpcallWorker {
  private:
   void update_keys(int64_t now_ms);
   void handle_upcall(const Deferral& deferral);
+  bool complete_before_keepalive(Deferral deferral);
   bool may_flows_move(int64_t now_ms);
   void submit_segment(const Deferral& deferral, int64_t now_ms);
   bool submit_due_segments(int64_t now_ms);
+  bool is_settled(const Deferral& deferral) const;
+  int64_t repeat_completions(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);
   bool run_search(int64_t now_ms);
   void provide_expired_key(const Deferral& deferral, int64_t now_ms);
@@ -42,6 +49,7 @@ class UpcallWorker {
 
   const Programs& programs_;
   const Injector& injector_;
+  const directory::Directory& directory_;
   int expired_keys_map_;
   KeyReader key_reader_;
   Responder responder_;
@@ -49,7 +57,9 @@ class UpcallWorker {
   HeldCompletions& held_completions_ = deferral_handler_.get_held_completions();
   SearchQueue searches_;
   RingReader queue_;
-  LiveKeys keys_{};  // the program's
+  RingReader repeat_queue_;
+  std::deque<Deferral> repeats_;  // completions that have awaited peers, oldest first
+  LiveKeys keys_{};               // the program's
   FormerKeys former_keys_;
   uint32_t batch_size_ = 0;
   std::vector<Deferral> dropped_acks_;  // a ring of the last bare ACKs that got no search

@@ -24,7 +24,8 @@ struct AdmissionChecks {
     load_options(packet, context);
     if (load_rewritten_handshake(is_half_open)) return CookieState::kValid;
     const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie());
-    if (is_first_admission(scratch.stage)) {
+    if (is_first_admission(scratch.stage) &&
+        !directory::is_received(packet, directory::ForwardingKind::kAnswer)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }
     return is_valid ? CookieState::kValid : CookieState::kInvalid;
@@ -117,8 +118,7 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
     if (socket->state == BPF_TCP_NEW_SYN_RECV) capacity = find_listener_capacity(get_socket_address(socket));
     // Even on a tuple that this server has claimed, unless it is holding this completion.
     if (is_draining() && !test_deferral_record(false)) capacity = Capacity::kNone;
-    if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal)
-      return verdict == kDrop ? drop_unclaimed_completion() : verdict;
+    if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
   }
   switch (reason) {
     case Reason::kAccepted:

@@ -102,21 +102,13 @@ SYNTICK_BPF_FUNCTION int abort_rewritten_handshake() {
   if (scratch == nullptr) return 0;
   Segment& reset = scratch->segment;
   const RewrittenHandshake* entry = find_value(rewritten_syns, reset.flow);
-  if (entry == nullptr || entry->state != RewriteState::kSent || !entry->is_in_window(reset.sequence)) {
+  if (entry == nullptr || !entry->awaits_completion() || !entry->is_in_window(reset.sequence)) {
     return 0;
   }
   with_completion_numbers(reset, *entry,
                           []() __attribute__((always_inline)) { return record_completion(kOpened); });
   erase_rewritten_handshake(reset.flow);
   return 0;
-}
-
-// Drops a completion that must await the peers' feeds. A later segment may then complete its handshake.
-SYNTICK_BPF_FUNCTION Verdict drop_unclaimed_completion() {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  RewrittenHandshake* entry = scratch == nullptr ? nullptr : find_rewritten_handshake(scratch->segment);
-  if (entry != nullptr) entry->state = RewriteState::kAwaitingFeeds;
-  return kDrop;
 }
 
 // For a segment that does not fit its half-open socket. Linux would open the connection for any segment in
@@ -126,8 +118,7 @@ SYNTICK_BPF_FUNCTION Verdict complete_before_segment(__sk_buff* packet) {
   if (scratch == nullptr) return kDrop;
   const Segment& segment = scratch->segment;
   RewrittenHandshake* entry = find_value(rewritten_syns, segment.flow);
-  if (entry == nullptr ||
-      (entry->state != RewriteState::kSent && entry->state != RewriteState::kAwaitingFeeds) ||
+  if (entry == nullptr || !entry->awaits_completion() ||
       entry->get_acknowledgement() != segment.acknowledgement || !entry->is_in_window(segment.sequence) ||
       !verify_checksums(packet)) {
     return kDrop;

@@ -20,13 +20,32 @@ SYNTICK_INLINE Scratch* find_scratch_for_peers() {
   return scratch == nullptr || scratch->is_self_test ? nullptr : scratch;
 }
 
+// A held segment may have waited for its key, and so has not been claimed.
+SYNTICK_INLINE bool may_forward(Stage stage) { return stage == Stage::kArrived || stage == Stage::kResubmit; }
+
+// Always false without `peer`.
+SYNTICK_BPF_FUNCTION int is_completion_for_peers(__sk_buff* packet) {
+  const Context context;
+  if (!context || find_scratch_for_peers() == nullptr ||
+      !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
+    return false;
+  }
+  set_public_flow(context);
+  load_options(packet, context);
+  return has_valid_cookie() && !is_recorded_completion(kOpened);
+}
+
 // `is_half_open`: Linux has answered a SYN on the tuple. Returns kLocal, or the verdict for a segment of a
 // peer's session.
 SYNTICK_BPF_FUNCTION Verdict find_peer_session(__sk_buff* packet, int is_half_open) {
   const Scratch* scratch = find_scratch_for_peers();
-  if (scratch == nullptr || scratch->stage != Stage::kArrived || (scratch->segment.flags & kSyn) != 0)
+  if (scratch == nullptr || !may_forward(scratch->stage) || (scratch->segment.flags & kSyn) != 0)
     return kLocal;
-  return Verdict{directory::route_segment(packet, scratch->segment.flow, is_half_open)};
+  // Data with a valid cookie may be the retransmission of a request that the silent server has served.
+  return Verdict{
+      directory::route_segment(packet, scratch->segment, is_half_open, [&]() __attribute__((always_inline)) {
+        return is_bare_ack(scratch->segment) && is_completion_for_peers(packet);
+      })};
 }
 
 // For a handshake that only this server can complete, because it has Linux's own sequence number.
@@ -38,11 +57,15 @@ SYNTICK_BPF_FUNCTION int claim_linux_handshake() {
 // For a valid completion that is no replay. Returns the verdict if it must wait or a peer takes it. Otherwise
 // it claims the session, and returns kLocal.
 SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capacity) {
-  const Scratch* scratch = find_scratch_for_peers();
+  Scratch* scratch = find_scratch_for_peers();
   if (scratch == nullptr) return kLocal;
   if (capacity == Capacity::kAvailable && is_draining()) capacity = Capacity::kLastResort;
-  if (scratch->stage == Stage::kArrived)
-    return Verdict{directory::route_completion(packet, scratch->segment, capacity)};
+  if (scratch->stage == Stage::kArrived ||
+      (scratch->stage == Stage::kResubmit && !directory::is_own_session(scratch->segment.flow))) {
+    const Verdict verdict{directory::route_completion(packet, scratch->segment, capacity)};
+    scratch->awaits_peers = verdict == kDrop || directory::is_query(packet);
+    return verdict;
+  }
   if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)
     directory::claim_session(scratch->segment.flow);
   return kLocal;
@@ -59,18 +82,6 @@ SYNTICK_BPF_FUNCTION int has_handoff_peer() {
   const directory::DirectoryState* state = directory::find_enabled_state();
   return state != nullptr &&
          directory::select_handoff_peer(*state, 0, directory::get_time_ms()) != directory::kNoOwner;
-}
-
-// Always false without `peer`.
-SYNTICK_BPF_FUNCTION int is_completion_for_peers(__sk_buff* packet) {
-  const Context context;
-  if (!context || find_scratch_for_peers() == nullptr ||
-      !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
-    return false;
-  }
-  set_public_flow(context);
-  load_options(packet, context);
-  return has_valid_cookie() && !is_recorded_completion(kOpened);
 }
 
 // For a service that admits no cookie here. Returns kLocal, or the verdict if a peer takes the current

@@ -9,6 +9,7 @@
 #include "server/bpf/packet/floods.hpp"
 #include "server/bpf/packet/frames.hpp"
 #include "server/bpf/packet/leased_keys.hpp"
+#include "server/bpf/packet/rewritten_handshakes.hpp"
 
 namespace syntick::server {
 
@@ -21,6 +22,13 @@ struct UpcallQueue {
 
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 SYNTICK_BPF_PERSISTENT(upcalls);
+
+// The completions that await peers. Nearly all have opened before the process looks, so none wakes it.
+struct RepeatQueue {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[1 << 19];
+};
+SYNTICK_BPF_MAP RepeatQueue repeats{};
 
 // Only the process uses it.
 SYNTICK_BPF_MAP bpf::ShardedMap<HeldSegments> overflow_shards{};
@@ -52,12 +60,9 @@ SYNTICK_INLINE bool is_queue_half_full() {
   return call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2;
 }
 
-// The caller has copied the headers, and set the other members of the scratch's deferral.
-SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
+// Describes the current packet, whose headers are copied, in the scratch's deferral.
+SYNTICK_INLINE bool make_deferral(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
-  if (scratch.is_self_test) return false;  // the self-test repeats itself
-  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && is_queue_half_full())
-    return false;
   // The process makes a new segment of it, which Linux could not tell was corrupted.
   if (!verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
@@ -67,16 +72,42 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   Deferral& deferral = scratch.deferral;
   deferral.segment = scratch.segment;
   deferral.public_endpoint = {scratch.public_flow.destination, scratch.public_flow.destination_port};
-  deferral.reason = reason;
   deferral.time_ms = scratch.now_ms;
   if (context.scratch->link_header_size != 0) {
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, deferral.origin.bytes, kEthernetHeaderSize);
   }
   store_raw<uint32_t>(deferral.origin.bytes + kOriginInterfaceOffset, packet->ifindex);
+  return true;
+}
+
+// The caller has copied the headers, and set the other members of the scratch's deferral.
+SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
+  if (context.scratch->is_self_test) return false;  // the self-test repeats itself
+  if (((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && is_queue_half_full()) ||
+      !make_deferral(packet, context))
+    return false;
+  Deferral& deferral = context.scratch->deferral;
+  deferral.reason = reason;
   if (call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &deferral, sizeof(deferral), uint64_t{0}) != 0)
     return false;
   context.count_packet(Steering::kSegmentQueued);
   return true;
+}
+
+// For a completion that awaits peers. It may be lost on their way, and its client may never repeat it.
+SYNTICK_BPF_FUNCTION int request_repeat(__sk_buff* packet) {
+  const Context context;
+  if (!context) return 0;
+  Scratch& scratch = *context.scratch;
+  if (RewrittenHandshake* entry = find_rewritten_handshake(scratch.segment))
+    entry->state = RewriteState::kAwaitingPeers;
+  load_options(packet, context);
+  scratch.now_ms = read_boot_time_ms();
+  if (make_deferral(packet, context)) {
+    call_helper<BPF_FUNC_ringbuf_output>(&repeats, &scratch.deferral, sizeof(Deferral),
+                                         uint64_t{BPF_RB_NO_WAKEUP});
+  }
+  return 0;
 }
 
 // The valid completions that were deferred. In the replay set, they would evict those of connections.

@@ -83,6 +83,7 @@ struct Scratch : CachedEpoch {
   bool is_self_test;   // false outside the steering program
   bool is_rewritten;   // it completes a handshake that Linux has answered (rewritten_handshakes.hpp)
   bool has_flow_lock;  // or has tried to take it
+  bool awaits_peers;   // it is a completion that another server may have opened
   Stage stage;
   OpeningMethod opening_method;
   SynOffer<uint32_t> offer;

@@ -1,0 +1,52 @@
+# One arbiter for each handshake
+
+**Problem.** A claim reaches the peers up to 120 ms after its connection has opened, and not at all while either process is down. In that window a second
+server accepted the same cookie. Under a rehash every few seconds, 4 of 49,571 connections were opened twice by two bare ACKs, and their clients read both
+servers' bytes. With processes killed and links cut, 20 of 15,517 requests were served twice. The [directory](session-directory.md) had left both open.
+
+Two servers that get the same ACK at the same moment can exclude each other only if at least one waits for a message, and the packet must tell which.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Hold every bare ACK for the feeds | Waiting for one round only moves the window, because two holders then open together. Publishing an intent first needs two rounds, about 240 ms for every connection. Does nothing while a process is down. |
+| The server with the half-open socket opens at once, and only others wait | I first took this for the cheap fix. Behind a filter and under a flood no server has that socket, so every connection waits 240 ms exactly when the product is in use. |
+| That server opens at once, and tells an arbiter | Unsound: another server may have been granted the handshake 50 ms before. Reserving at the SYN would repair that, and forward every forged SYN. |
+| Feeds every 10 ms | A smaller window, for ten times the messages. |
+| Settle a double claim afterwards | Linux queues the connection for `accept()` as it opens. The greeting has left before any message arrives. |
+| **Every completion asks one arbiter, in BPF** | Chosen. One round trip between servers for each connection, and none for a forged packet. |
+
+Only the last was built. It gives up a rule of the first design, that no handshake waits for a message unless its ACK was lost. P6 allows 1 s, an open session still
+depends on nothing, and a wrong byte is worse than a round trip.
+
+## How it works
+
+- **The completion is the query.** tc cannot hold a packet, so the packet travels. The arbiter swaps the outer addresses in place, because Linux refuses to wrap an
+  aggregate twice. The answer always returns to the asker: a loser that heard nothing would time out and open the connection.
+- **Later segments follow it** for 100 ms. Otherwise the second segment of a large first request would find no socket, and cost a retransmission timeout.
+- **The answer arrives again with its original interface and MAC addresses,** so rules and bound listeners see an ordinary connection as before.
+- **Membership needs no agreement.** Each server has a random id, and takes the rendezvous hash over those that have not expired. Lists that differ by one server
+  disagree on its share only. A silent server keeps its slots, so that a short fault moves none.
+- **Data without a bare ACK still waits for the feeds.** Deleting that wait was tempting. But arbiters change when a server joins, which is also when routes change.
+- **A query may be lost,** and a client that waits for a greeting never repeats its ACK. So the program queues a copy, without a wakeup, and the process injects the few that have
+  not opened after 200 ms. The table of held completions was rejected for this: its intervals grow with its size, and diverge above 20,000 connections/s.
+- **Every completion is asked about at least once.** In the first version the wait for the feeds could use up the timeout, and a test served 1 of 8 replays again.
+- **The grant table** has 8-way buckets, in which concurrent insertions pick the same oldest slot, so one compare-and-swap decides. A BPF hash map would take eight times the memory.
+
+## What else it closed
+
+- A moved handshake whose ACK was lost needed its request to reach one server twice. The process's repeat now opens it from one copy.
+- A client's RST was not recorded while its request awaited the feeds.
+- [Keepalives after a lost ACK](bugs/keepalive-after-lost-completion.md) open the connection. The first attempt at that failed because a moved idle session looks the same; the
+  directory tells them apart. Only a repeated keepalive counts, because a second offset would double a forger's chance for each packet.
+- A reused tuple of a silent server. A bare ACK with a valid cookie now goes to the arbiter instead of that server. Data does not: a request that the silent server has served, and
+  could not acknowledge, is exactly what its client retransmits.
+
+## An idle session at a removal
+
+`detach` cannot count a session that has been idle since its move. Two designs were weighed, and neither was built.
+
+- Probe every session, so that its client's ACK shows the route. All servers would have to probe all 4 M sessions for one server's command, and a sleeping client answers none.
+- Refuse until every session of the fleet has been heard since the first attempt. Some client is always gone without a FIN, so every removal would need `--force`, which also
+  skips the count that does work.
