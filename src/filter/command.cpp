@@ -20,7 +20,7 @@ class FilterDaemon final : public Daemon {
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_);
     policy_.declare_options(options);
-    for (const auto& transport : transports_) transport->declare_options(options);
+    for (const auto& transport : transports_) transport->declare_options(options, config_);
     options.add_validator([this] { select_transport(); });
   }
 

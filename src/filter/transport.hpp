@@ -14,7 +14,8 @@ class FilterTransport {
  public:
   virtual ~FilterTransport() = default;
 
-  virtual void declare_options(OptionSet& options) = 0;
+  // `config` has its values when the validators run.
+  virtual void declare_options(OptionSet& options, const NodeConfig& config) = 0;
   // The flag that selects this transport, and whether it was given.
   virtual std::string get_selecting_flag() const = 0;
   virtual bool is_selected() const = 0;

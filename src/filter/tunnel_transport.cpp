@@ -10,7 +10,9 @@ namespace {
 
 class TunnelTransport final : public FilterTransport {
  public:
-  void declare_options(OptionSet& options) override { listener_.declare_options(options); }
+  void declare_options(OptionSet& options, const NodeConfig& /*config*/) override {
+    listener_.declare_options(options);
+  }
   std::string get_selecting_flag() const override { return "--tunnel-listen"; }
   bool is_selected() const override { return listener_.is_configured(); }
 

@@ -37,6 +37,12 @@ Topology build_topology(const Interface& interface, const std::vector<Link>& lin
 
 }  // namespace
 
+std::vector<Interface> Topology::list_links() const {
+  std::vector<Interface> links = {interface};
+  links.insert(links.end(), vlans.begin(), vlans.end());
+  return links;
+}
+
 uint32_t Topology::count_queues() const {
   uint32_t count = 0;
   for (const Member& member : members) count += member.queue_count;

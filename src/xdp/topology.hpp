@@ -24,6 +24,8 @@ struct Topology {
   std::optional<Link> parent;  // of a VLAN or macvlan device
   std::vector<Link> vlans;     // the VLAN devices on the interface
 
+  // The interface and its VLANs.
+  std::vector<Interface> list_links() const;
   uint32_t count_queues() const;
   // The largest keyring MSS whose segments fit the interface and every member.
   uint32_t get_max_mss() const;

@@ -18,7 +18,6 @@
 namespace syntick {
 namespace {
 
-constexpr uint64_t kBaseMemoryMib = 48;  // for the descriptor rings and the drivers' tables
 constexpr uint32_t kPageSize = 4096;
 constexpr uint32_t kCacheSize = RTE_MEMPOOL_CACHE_MAX_SIZE;
 // Two threads use a pool, and a cache holds up to twice its nominal size.
@@ -39,11 +38,11 @@ std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t po
   } else {
     arguments.insert(arguments.end(), {"--allow", config.device.text});
   }
-  if (config.uses_hugepages && !config.device.is_virtual()) {
+  if (config.needs_hugepages()) {
     arguments.emplace_back("--in-memory");  // needs no hugetlbfs mount, and leaves no file after a crash
   } else {
     arguments.insert(arguments.end(),
-                     {"--no-huge", "--no-shconf", "-m", std::to_string(kBaseMemoryMib + (pool_size >> 20))});
+                     {"--no-huge", "--no-shconf", "-m", std::to_string((kBaseMemorySize + pool_size) >> 20)});
   }
   arguments.insert(arguments.end(), config.extra_options.begin(), config.extra_options.end());
   return arguments;
@@ -83,8 +82,10 @@ void initialize_eal(const EalConfig& config, uint64_t pool_size) {
   cpu_set_t cpus;
   check_system_call(sched_getaffinity(0, sizeof(cpus), &cpus), "cannot read the CPU affinity");
   if (rte_eal_init(static_cast<int>(pointers.size()), pointers.data()) < 0) {
-    throw std::runtime_error(fmt::format("cannot initialize DPDK with `{}`: {}; see the EAL's lines above",
-                                         command_line, rte_strerror(rte_errno)));
+    throw std::runtime_error(
+        fmt::format("cannot initialize DPDK with `{}`: {}; see the lines above, and install the port's "
+                    "librte-net-* package",
+                    command_line, rte_strerror(rte_errno)));
   }
   check_system_call(sched_setaffinity(0, sizeof(cpus), &cpus), "cannot restore the CPU affinity");
 }

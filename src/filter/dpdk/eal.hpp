@@ -10,6 +10,9 @@
 
 namespace syntick {
 
+// Besides the mempools: the descriptor rings and the drivers' tables.
+inline constexpr uint64_t kBaseMemorySize = 48 << 20;
+
 // A device as DPDK names it: a PCI address or a virtual device such as net_memif0, then ",key=value" pairs.
 struct DeviceSpecification {
   std::string text;
@@ -22,6 +25,8 @@ struct EalConfig {
   DeviceSpecification device;
   bool uses_hugepages = true;  // a virtual device never does
   std::vector<std::string> extra_options{};
+
+  bool needs_hugepages() const { return uses_hugepages && !device.is_virtual(); }
 };
 
 // Throws std::runtime_error if `result` is a negative errno.

@@ -1,9 +1,11 @@
 #include "filter/dpdk/options.hpp"
 
+#include <net/if.h>
 #include <sched.h>
 
 #include <algorithm>
 #include <bit>
+#include <regex>
 
 #include <fmt/core.h>
 
@@ -13,6 +15,20 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kMaxMtu = 9600;
+constexpr uint32_t kMaxWorkerCount = 64;  // each takes an lcore ID
+
+DeviceSpecification parse_device(const std::string& text) {
+  DeviceSpecification device{text};
+  if (device.is_virtual()) return device;
+  // As sysfs spells it, which is also the port's name.
+  if (!std::regex_match(device.get_name(), std::regex("[0-9a-f]{4,}:[0-9a-f]{2}:[0-9a-f]{2}[.][0-7]"))) {
+    throw InputError(fmt::format(
+        "'{}' is neither a PCI address, such as 0000:01:00.0, nor a virtual device, such as net_memif0; "
+        "`dpdk-devbind.py --status-dev net` lists the cards",
+        device.get_name()));
+  }
+  return device;
+}
 
 // Such as "2,4-7".
 std::vector<int> parse_cpu_list(const std::string& text) {
@@ -34,9 +50,9 @@ std::vector<int> parse_cpu_list(const std::string& text) {
 
 }  // namespace
 
-void DpdkOptions::declare_options(OptionSet& options) {
-  options.add_string("dpdk-port", "DEVICE", "PCI address or virtual device of the port, then any ,key=value",
-                     eal.device.text);
+void DpdkOptions::declare_options(OptionSet& options, const NodeConfig& config) {
+  options.add_option("dpdk-port", "DEVICE", "PCI address or virtual device of the port, then any ,key=value",
+                     [this](const std::string& text) { eal.device = parse_device(text); });
   options.add_string("interface", "NAME", "TAP device for the host's own frames: ARP, BGP, BFD",
                      interface_name);
   options.add_option("cpus", "LIST", "One CPU for each worker, such as 2,4-7 (default: not pinned)",
@@ -51,7 +67,19 @@ void DpdkOptions::declare_options(OptionSet& options) {
       .add_option("eal-option", "OPTION", "A further option for DPDK, such as --log-level=pmd.*:debug",
                   [this](const std::string& text) { eal.extra_options.push_back(text); })
       .set_repeatable();
-  options.add_validator([this] {
+  options.add_validator([this, &config] {
+    if (!eal.device.text.empty() && !eal.device.is_virtual() && interface_name.empty())
+      throw InputError("a card needs interface, the name of a TAP device, or the host could not answer ARP");
+    if (interface_name.size() >= IFNAMSIZ)
+      throw InputError(
+          fmt::format("interface '{}' has more than {} characters", interface_name, IFNAMSIZ - 1));
+    if (!cpus.empty() && cpus.size() != config.worker_count) {
+      throw InputError(fmt::format("cpus lists {} CPUs, but workers is {}; list one CPU for each worker",
+                                   cpus.size(), config.worker_count));
+    }
+    if (config.worker_count > kMaxWorkerCount)
+      throw InputError(
+          fmt::format("workers is {}; expected at most {}", config.worker_count, kMaxWorkerCount));
     if (!std::has_single_bit(port.ring_size))
       throw InputError(fmt::format("ring_size is {}; expected a power of 2", port.ring_size));
   });

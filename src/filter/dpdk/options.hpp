@@ -6,6 +6,7 @@
 
 #include "filter/dpdk/eal.hpp"
 #include "filter/dpdk/port.hpp"
+#include "node/node_config.hpp"
 #include "node/option_set.hpp"
 
 namespace syntick {
@@ -16,7 +17,7 @@ struct DpdkOptions {
   std::string interface_name;
   std::vector<int> cpus;
 
-  void declare_options(OptionSet& options);
+  void declare_options(OptionSet& options, const NodeConfig& config);
 };
 
 }  // namespace syntick

@@ -1,20 +1,72 @@
 #include "filter/dpdk/port.hpp"
 
-#include <string_view>
+#include <algorithm>
 #include <utility>
 
-#include <fmt/core.h>
+#include "base/errors.hpp"
+#include "base/log.hpp"
 
 namespace syntick {
 
 DpdkPort::DpdkPort(std::string name, const PortConfig& config) : name_(std::move(name)), config_(config) {
-  check_dpdk_result(rte_eth_dev_get_port_by_name(name_.c_str(), &id_), "find the port " + name_);
+  if (rte_eth_dev_get_port_by_name(name_.c_str(), &id_) != 0) {
+    throw InputError(fmt::format(
+        "no DPDK driver has opened {}; install its librte-net-* package, or librte-meta-net for all of them, "
+        "and stop any other process that uses it",
+        name_));
+  }
   check_dpdk_result(rte_eth_dev_info_get(id_, &device_), "read the attributes of " + name_);
-  if (std::string_view(device_.driver_name) != "net_memif") config_.layout.is_steered = false;
+  check_limits();
+  const bool does_peer_steer = get_driver_name() == "net_memif";
+  if (config_.layout.is_steered && !does_peer_steer) {
+    if (try_steering()) return;
+    config_.layout.is_steered = false;
+    log_warning("{} cannot steer frames to queues; under overload, sessions lose frames like SYNs", name_);
+  }
   start_queues();
 }
 
-DpdkPort::~DpdkPort() { rte_eth_dev_stop(id_); }
+DpdkPort::~DpdkPort() {
+  flow_rules_.reset();
+  rte_eth_dev_stop(id_);
+  rte_eth_dev_close(id_);
+}
+
+void DpdkPort::check_limits() const {
+  if (const uint16_t limit = std::min(device_.max_rx_queues, device_.max_tx_queues);
+      config_.layout.worker_count > limit) {
+    throw InputError(fmt::format("workers is {}, but {} has only {} queue pairs; lower workers",
+                                 config_.layout.worker_count, name_, limit));
+  }
+  if (const uint32_t limit = std::min<uint32_t>(device_.max_mtu, device_.max_rx_pktlen - RTE_ETHER_HDR_LEN);
+      config_.mtu > limit)
+    throw InputError(
+        fmt::format("mtu is {}, but {} allows at most {}; lower mtu", config_.mtu, name_, limit));
+}
+
+// Leaves the port stopped if it returns false.
+bool DpdkPort::try_steering() {
+  if (config_.layout.get_queue_count() > std::min(device_.max_rx_queues, device_.max_tx_queues) ||
+      device_.reta_size == 0 || !FlowRules::are_supported(id_))
+    return false;
+  start_queues();
+  if (restrict_hashing() && !flow_rules_.emplace(id_, config_.layout).list_rules(true).empty()) return true;
+  flow_rules_.reset();
+  check_dpdk_result(rte_eth_dev_stop(id_), "stop " + name_);
+  return false;
+}
+
+// Spreads the frames that no rule matches over the SYN queues alone.
+bool DpdkPort::restrict_hashing() {
+  check_dpdk_result(rte_eth_dev_info_get(id_, &device_), "read the attributes of " + name_);  // for reta_size
+  std::vector<rte_eth_rss_reta_entry64> table(device_.reta_size / RTE_ETH_RETA_GROUP_SIZE + 1);
+  for (uint32_t index = 0; index < device_.reta_size; ++index) {
+    rte_eth_rss_reta_entry64& group = table[index / RTE_ETH_RETA_GROUP_SIZE];
+    group.mask |= uint64_t{1} << index % RTE_ETH_RETA_GROUP_SIZE;
+    group.reta[index % RTE_ETH_RETA_GROUP_SIZE] = index % config_.layout.worker_count;
+  }
+  return rte_eth_dev_rss_reta_update(id_, table.data(), device_.reta_size) == 0;
+}
 
 void DpdkPort::start_queues() {
   const uint16_t queue_count = config_.layout.get_queue_count();
@@ -39,7 +91,11 @@ void DpdkPort::start_queues() {
     check_dpdk_result(rte_eth_tx_queue_setup(id_, index, transmit_size, numa_node, nullptr),
                       "set up a transmit queue of " + name_);
   }
-  check_dpdk_result(rte_eth_dev_start(id_), "start " + name_);
+  if (const int result = rte_eth_dev_start(id_); result < 0) {
+    throw std::runtime_error(fmt::format(
+        "cannot start {}: {}", name_,
+        get_driver_name() == "net_memif" ? "start the memif server first" : rte_strerror(-result)));
+  }
   rte_eth_allmulticast_enable(id_);  // for neighbour discovery; a driver without a filter refuses
 }
 

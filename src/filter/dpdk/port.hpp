@@ -3,10 +3,12 @@
 
 #include <rte_ethdev.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "filter/dpdk/eal.hpp"
+#include "filter/dpdk/flow_rules.hpp"
 #include "filter/dpdk/queue_layout.hpp"
 #include "packet/ethernet.hpp"
 
@@ -25,6 +27,7 @@ struct PortConfig {
 
 class DpdkPort {
  public:
+  // Falls back to one queue for each worker if the card cannot steer.
   DpdkPort(std::string name, const PortConfig& config);
   DpdkPort(const DpdkPort&) = delete;
   DpdkPort& operator=(const DpdkPort&) = delete;
@@ -32,19 +35,27 @@ class DpdkPort {
 
   uint16_t get_id() const { return id_; }
   const QueueLayout& get_layout() const { return config_.layout; }
+  uint32_t get_mtu() const { return config_.mtu; }
+  std::string get_driver_name() const { return device_.driver_name; }
+  // Null if the layout is not steered, or if a memif peer steers.
+  FlowRules* get_flow_rules() { return flow_rules_ ? &*flow_rules_ : nullptr; }
   MacAddress get_mac_address() const;
   bool is_link_up() const;
   // Frames that found a receive ring full.
   uint64_t count_missed_frames() const;
 
  private:
+  void check_limits() const;
   void start_queues();
+  bool try_steering();
+  bool restrict_hashing();
 
   std::string name_;
   PortConfig config_;
   uint16_t id_ = 0;
   rte_eth_dev_info device_{};
   std::vector<rte_mempool*> pools_;
+  std::optional<FlowRules> flow_rules_;
 };
 
 }  // namespace syntick

@@ -7,7 +7,6 @@
 #include <fmt/core.h>
 
 #include "base/log.hpp"
-#include "filter/xdp/neighbours.hpp"
 #include "filter/xdp/requirements.hpp"
 #include "xdp/device.hpp"
 
@@ -135,12 +134,7 @@ void LinkMonitor::update_report() {
 }
 
 void LinkMonitor::apply_topology(const Topology& topology) {
-  std::vector<uint32_t> indexes = {topology.interface.index};
-  for (const Link& vlan : topology.vlans) indexes.push_back(vlan.index);
-  if (indexes != neighbour_link_indexes_) {
-    std::ranges::for_each(indexes, extend_neighbour_probing);
-    neighbour_link_indexes_ = indexes;
-  }
+  neighbour_probing_.extend_for_links(topology.list_links());
   if (std::exchange(mac_address_, topology.interface.mac_address) != topology.interface.mac_address)
     program_.set_mac_address(mac_address_);
   for (const Member& member : topology.members) {

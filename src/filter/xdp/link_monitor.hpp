@@ -5,6 +5,7 @@
 
 #include "base/netlink.hpp"
 #include "filter/loss_detector.hpp"
+#include "filter/neighbours.hpp"
 #include "filter/xdp/host_tap.hpp"
 #include "filter/xdp/program.hpp"
 #include "keyring/reader.hpp"
@@ -45,7 +46,7 @@ class LinkMonitor {
   uint32_t server_mtu_;
   FilterProgram& program_;
   MacAddress mac_address_{};
-  std::vector<uint32_t> neighbour_link_indexes_;  // for which extend_neighbour_probing() was called
+  NeighbourProbing neighbour_probing_;
   KeyReader key_reader_;
   NetlinkSocket notifications_;
   std::vector<std::pair<uint32_t, uint32_t>> sampled_members_;  // each one's index and carrier changes

@@ -4,10 +4,10 @@
 #include "base/errors.hpp"
 #include "base/log.hpp"
 #include "filter/command.hpp"
+#include "filter/probe_relay.hpp"
 #include "filter/transport.hpp"
 #include "filter/xdp/interface_lock.hpp"
 #include "filter/xdp/link_monitor.hpp"
-#include "filter/xdp/probe_relay.hpp"
 #include "filter/xdp/requirements.hpp"
 #include "lease/lease_writer.hpp"
 #include "xdp/attachment.hpp"
@@ -27,7 +27,7 @@ void require_no_problems(const std::vector<std::string>& problems) {
 
 class XdpTransport final : public FilterTransport {
  public:
-  void declare_options(OptionSet& options) override {
+  void declare_options(OptionSet& options, const NodeConfig& /*config*/) override {
     options.add_string("interface", "NAME", "Receive and return Ethernet frames on this interface",
                        interface_.name);
     options.add_flag("overload-shedding",
@@ -89,7 +89,7 @@ class XdpTransport final : public FilterTransport {
     node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
     node.set_probe_log(program_->get_probe_log());
     node.add_admin_page("/relay", [this](const HttpRequest& request) {
-      return relay_->handle_request(request, monitor_->get_report().topology);
+      return relay_->handle_request(request, monitor_->get_report().topology.list_links());
     });
     add_metrics(node.get_metrics());
   }

@@ -1,8 +1,9 @@
-#include "filter/xdp/neighbours.hpp"
+#include "filter/neighbours.hpp"
 
 #include <linux/neighbour.h>
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/netlink.hpp"
@@ -13,8 +14,6 @@ namespace {
 // By default Linux stops sending to a neighbour, BFD included, after 3 probes without a reply. These further
 // ones are multicast, so they also find a new MAC address.
 constexpr uint32_t kMulticastReprobeCount = 255;
-
-}  // namespace
 
 void extend_neighbour_probing(uint32_t link_index) {
   constexpr std::pair<uint8_t, const char*> kTables[] = {{AF_INET, "arp_cache"}, {AF_INET6, "ndisc_cache"}};
@@ -37,6 +36,15 @@ void extend_neighbour_probing(uint32_t link_index) {
       if (error.code() != std::errc::no_such_file_or_directory) throw;
     }
   }
+}
+
+}  // namespace
+
+void NeighbourProbing::extend_for_links(const std::vector<Interface>& links) {
+  if (std::ranges::equal(links, link_indexes_, {}, &Interface::index)) return;
+  for (const Interface& link : links) extend_neighbour_probing(link.index);
+  link_indexes_.clear();
+  for (const Interface& link : links) link_indexes_.push_back(link.index);
 }
 
 }  // namespace syntick

@@ -1,4 +1,4 @@
-#include "filter/xdp/probe_relay.hpp"
+#include "filter/probe_relay.hpp"
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -23,11 +23,10 @@ FileDescriptor open_relay_socket(int family) {
 }
 
 // The default route may leave by a management interface, and so reach the router on another port.
-std::optional<uint32_t> find_router_link(NetlinkSocket& netlink, const Topology& topology,
+std::optional<uint32_t> find_router_link(NetlinkSocket& netlink, const std::vector<Interface>& links,
                                          const Address& service) {
-  std::vector<uint32_t> indexes = {topology.interface.index};
-  for (const Link& vlan : topology.vlans) indexes.push_back(vlan.index);
-  for (const uint32_t index : indexes) {
+  for (const Interface& link : links) {
+    const uint32_t index = link.index;
     for (const Route::Path& path :
          look_up_route(netlink, {.destination = service, .bound_interface_index = index}).paths) {
       if (path.interface_index == index && path.gateway) return index;
@@ -45,17 +44,17 @@ ProbeRelay::ProbeRelay(const ServiceSet& services, ProbeLog& log)
       ipv4_socket_(open_relay_socket(AF_INET)),
       ipv6_socket_(open_relay_socket(AF_INET6)) {}
 
-HttpResponse ProbeRelay::handle_request(const HttpRequest& request, const Topology& topology) {
+HttpResponse ProbeRelay::handle_request(const HttpRequest& request, const std::vector<Interface>& links) {
   std::string_view packets = request.find_query_parameter("packets").value_or("");
   while (true) {
     const size_t size = packets.find(',');
-    HttpResponse response = relay_packet(packets.substr(0, size), topology);
+    HttpResponse response = relay_packet(packets.substr(0, size), links);
     if (response.status != MHD_HTTP_OK || size == std::string_view::npos) return response;
     packets.remove_prefix(size + 1);
   }
 }
 
-HttpResponse ProbeRelay::relay_packet(std::string_view hex, const Topology& topology) {
+HttpResponse ProbeRelay::relay_packet(std::string_view hex, const std::vector<Interface>& links) {
   uint8_t packet[kMaxHeadersSize];
   const auto size = static_cast<uint32_t>(hex.size() / 2);
   Segment segment;
@@ -67,11 +66,11 @@ HttpResponse ProbeRelay::relay_packet(std::string_view hex, const Topology& topo
   }
   if (log_.record_probe(ProbeRole::kFilter, packet, size) != ProbeAction::kPass)
     return {MHD_HTTP_FORBIDDEN, "a packet is no new probe with the fleet's key and time\n"};
-  const std::optional<uint32_t> link_index = find_router_link(netlink_, topology, segment.flow.destination);
+  const std::optional<uint32_t> link_index = find_router_link(netlink_, links, segment.flow.destination);
   if (!link_index)
     return {MHD_HTTP_SERVICE_UNAVAILABLE,
             fmt::format("no route to {} through {}\n", format_address(segment.flow.destination),
-                        topology.interface.name)};
+                        links.front().name)};
   const bool is_ipv4 = segment.flow.is_ipv4();
   const int socket = (is_ipv4 ? ipv4_socket_ : ipv6_socket_).get();
   const uint32_t option = htonl(*link_index);
