@@ -30,8 +30,7 @@ class FilterDaemon final : public Daemon {
     for (uint32_t index = 0; index < config_.worker_count; ++index)
       filters_.emplace_back(config_.services, state).follow_services(service_updates_);
     node.set_reload_handler([this, state](const ServiceSet& services) {
-      transport_->set_services(services);  // first, because it may refuse
-      service_updates_.store_value(services);
+      service_updates_.store_value(transport_->set_services(services));
       policy_.apply_limits(*state);
     });
     node.add_traffic_source([this](TrafficCounts& totals) {

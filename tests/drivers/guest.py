@@ -16,7 +16,8 @@ from harness.waiting import wait_until
 
 # The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
 GUEST_SHARED_DIRECTORY = "/run/shared"
-KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check"
+KERNEL_ARGUMENTS = ("console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check "
+                    "intel_iommu=on")
 # With "fast string" features, Linux copies and clears memory with `rep movsb` and `rep stosb`, which QEMU
 # emulates one byte at a time. That is two thirds of the time to verify the server's programs.
 CPU_MODEL = "max,-la57,-erms,-fsrm,-fzrm,-fsrs,-fsrc"
@@ -36,6 +37,7 @@ class Card:
     device: str
     tap: str
     tap_queue_count: int = 1
+    mac_address: str | None = None
 
 
 def is_in_guest():
@@ -63,13 +65,15 @@ def _make_job_script(kernel_name, command, cards):
 
 
 def _make_card_arguments(cards):
+    if any(card.driver == "vfio-pci" for card in cards):
+        yield from ["-device", "intel-iommu,intremap=on"]
     for index, card in enumerate(cards):
         # Two igb cards on one PCI bus collide, so each has its own root port.
         yield from ["-netdev", f"tap,id=net{index},ifname={card.tap},queues={card.tap_queue_count},"
                                "script=no,downscript=no,vhost=off",
                     "-device", f"pcie-root-port,id=port{index},chassis={index + 1}",
                     "-device", f"{card.device},netdev=net{index},bus=port{index},romfile=,"
-                               f"mac=02:00:00:00:01:{index:02x}"]
+                               f"mac={card.mac_address or f'02:00:00:00:01:{index:02x}'}"]
 
 
 def _wait_for_boot(process, shared_directory):

@@ -33,6 +33,9 @@ LINK_CARDS = {"igb": [_IGB], "virtio": [_VIRTIO], "virtio_iommu": [_VIRTIO_IOMMU
 
 _SUBNETS = {"server": 1, "filter": 2, "client": 3}
 _ROUTER_MAC, _NODE_MAC = "02:00:00:00:00:fe", "02:00:00:00:00:01"
+# Links whose card has no driver of Linux's. The guest's interface is then a TAP device.
+DPDK_CARDS = {f"dpdk_{name}": [{"driver": "vfio-pci", "device": device, "mac_address": _NODE_MAC}]
+              for name, device in (("virtio", _VIRTIO_IOMMU["device"]), ("igb", "igb"), ("e1000e", "e1000e"))}
 _FAMILIES = ("-4", "-6")
 _DIVERSION_TABLE = 100
 
@@ -82,7 +85,8 @@ class GuestTestbed(Testbed):
         return self
 
     def _add_guest(self, role, kernel_name, link_kind):
-        cards = [Card(tap=f"tap{index}", **options) for index, options in enumerate(LINK_CARDS[link_kind])]
+        cards = [Card(tap=f"tap{index}", **options)
+                 for index, options in enumerate((LINK_CARDS | DPDK_CARDS)[link_kind])]
         for card in cards:
             queues = "multi_queue" if card.tap_queue_count > 1 else ""
             # The long queue holds frames while the host does not schedule the guest.
@@ -90,6 +94,8 @@ class GuestTestbed(Testbed):
                                f"link set {card.tap} txqueuelen 20000")
         guest = self.enter_context(start_guest_machine(self.directory, kernel_name, self.router, cards))
         interface = "eth0"
+        if link_kind in DPDK_CARDS:
+            guest.run_ip(f"tuntap add {interface} mode tap")
         if len(cards) > 1:
             # The router balances flows over the taps, as a switch with a static port channel does.
             interface = "bond1"

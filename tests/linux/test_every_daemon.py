@@ -23,8 +23,8 @@ CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK, CAP_DAC_READ_SEARCH = 12, 13, 14, 2
 
 
 def select_daemons(names):
-    parameters = [pytest.param(name, marks=() if name in UNPRIVILEGED_DAEMONS else pytest.mark.root)
-                  for name in names]
+    marks = {"dpdk_filter": [pytest.mark.root, pytest.mark.dpdk]} | dict.fromkeys(UNPRIVILEGED_DAEMONS, ())
+    parameters = [pytest.param(name, marks=marks.get(name, pytest.mark.root)) for name in names]
     return pytest.mark.parametrize("daemon", parameters, indirect=True)
 
 

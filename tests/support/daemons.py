@@ -1,19 +1,21 @@
-"""Starts any of the four daemons from a configuration file, behind one interface."""
+"""Starts any of the daemons from a configuration file, behind one interface."""
 
 import contextlib
 import json
 import signal
 import socket
 
+from support.dpdk import SYNTICK_DPDK, TAP_INTERFACE, format_veth_port
 from support.frames import FILTER_INTERFACE, FilterLink, strip_padding
 from support.kernel_host import INTERFACE, KernelHost
 from support.processes import SYNTICK, SYNTICK_LAB
 from support.tunnel import TunnelClient, parse_packet
 from support.waiting import TIMEOUT_S, wait_until
 
-FILTERS = ("tunnel_filter", "xdp_filter")
+FILTERS = ("tunnel_filter", "xdp_filter", "dpdk_filter")
 SERVERS = ("simulated_server", "server")
 UNPRIVILEGED_DAEMONS = ("tunnel_filter", "simulated_server")
+PROGRAMS = {"simulated_server": SYNTICK_LAB, "dpdk_filter": SYNTICK_DPDK}
 
 
 def reload_node(node):
@@ -51,13 +53,15 @@ class Daemon(contextlib.ExitStack):
         self.config_path = keyring_path.with_name("node.toml")
         self.node = self.link = None
         self._nodes = nodes
-        self._command = [SYNTICK_LAB if name == "simulated_server" else SYNTICK, name.split("_")[-1]]
+        self._command = [PROGRAMS.get(name, SYNTICK), name.split("_")[-1]]
         self._options = {"keyring": str(keyring_path), "admin_listen": "127.0.0.1:0"}
         if name in UNPRIVILEGED_DAEMONS:
             self._options["tunnel_listen"] = "127.0.0.1:0"
         elif name in FILTERS:
             self.link = FilterFrames(self.enter_context(FilterLink(nodes, keyring_path)))
             self._options["interface"] = FILTER_INTERFACE
+            if name == "dpdk_filter":
+                self._options |= {"interface": TAP_INTERFACE, "dpdk_port": format_veth_port(FILTER_INTERFACE)}
         else:
             host = self.enter_context(KernelHost(nodes, keyring_path))
             for port in ports:

@@ -4,6 +4,8 @@ import mmap
 import socket
 import struct
 
+from support.waiting import wait_until
+
 ACKNOWLEDGE, HELLO, INIT, ADD_REGION, ADD_RING, CONNECT, CONNECTED = range(1, 8)
 MESSAGE_SIZE = 128
 VERSION = 0x0200
@@ -24,29 +26,28 @@ class Ring:
     def count_entries(self):
         return (self.indexes[HEAD_OFFSET // 2] - self.indexes[TAIL_OFFSET // 2]) & 0xffff
 
-    def get_descriptor_offset(self):
-        return DESCRIPTORS_OFFSET + self.indexes[TAIL_OFFSET // 2] % self.size * DESCRIPTOR.size
+    def get_descriptor_offset(self, index):
+        return DESCRIPTORS_OFFSET + (self.indexes[TAIL_OFFSET // 2] + index) % self.size * DESCRIPTOR.size
 
-    def advance_tail(self):
-        self.indexes[TAIL_OFFSET // 2] = (self.indexes[TAIL_OFFSET // 2] + 1) & 0xffff
+    def advance_tail(self, count):
+        self.indexes[TAIL_OFFSET // 2] = (self.indexes[TAIL_OFFSET // 2] + count) & 0xffff
 
-    def write_frame(self, frame):
-        """Returns False if the client has offered no buffer."""
-        if self.count_entries() == 0:
-            return False
-        _, region, capacity, offset, _ = DESCRIPTOR.unpack_from(self.memory, self.get_descriptor_offset())
-        assert len(frame) <= capacity
-        self.regions[region][offset:offset + len(frame)] = frame
-        DESCRIPTOR.pack_into(self.memory, self.get_descriptor_offset(), 0, region, len(frame), offset, 0)
-        self.advance_tail()
-        return True
+    def write_frames(self, frames):
+        """The client sees them all at once."""
+        wait_until(lambda: self.count_entries() >= len(frames), f"{len(frames)} free buffers")
+        for index, frame in enumerate(frames):
+            position = self.get_descriptor_offset(index)
+            _, region, capacity, offset, _ = DESCRIPTOR.unpack_from(self.memory, position)
+            assert len(frame) <= capacity
+            self.regions[region][offset:offset + len(frame)] = frame
+            DESCRIPTOR.pack_into(self.memory, position, 0, region, len(frame), offset, 0)
+        self.advance_tail(len(frames))
 
     def read_frames(self):
-        frames = []
-        for _ in range(self.count_entries()):
-            _, region, size, offset, _ = DESCRIPTOR.unpack_from(self.memory, self.get_descriptor_offset())
-            frames.append(self.regions[region][offset:offset + size])
-            self.advance_tail()
+        descriptors = [DESCRIPTOR.unpack_from(self.memory, self.get_descriptor_offset(index))
+                       for index in range(self.count_entries())]
+        frames = [self.regions[region][offset:offset + size] for _, region, size, offset, _ in descriptors]
+        self.advance_tail(len(frames))
         return frames
 
 

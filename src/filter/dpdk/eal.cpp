@@ -7,7 +7,7 @@
 #include <rte_memzone.h>
 #include <sched.h>
 
-#include <algorithm>
+#include <bit>
 #include <stdexcept>
 
 #include <fmt/format.h>
@@ -24,9 +24,9 @@ constexpr uint32_t kCacheSize = RTE_MEMPOOL_CACHE_MAX_SIZE;
 constexpr uint32_t kCachedFrameCount = 4 * kCacheSize;
 
 uint32_t get_buffer_size(uint32_t mtu) {
-  // Intel's cards take the buffer size in whole KiB, and want room for two more tags.
+  // Otherwise a driver chains mbufs: ixgbe needs room for two more tags, and e1000e a power of 2.
   const uint32_t frame_size = mtu + kMaxLinkHeaderSize + RTE_ETHER_CRC_LEN + 2 * kVlanTagSize;
-  return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(frame_size, 1024U);
+  return RTE_PKTMBUF_HEADROOM + std::bit_ceil(frame_size);
 }
 
 std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t pool_size) {

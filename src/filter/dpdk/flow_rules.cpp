@@ -132,11 +132,14 @@ rte_flow* FlowRules::create_rule(const std::string& name, std::vector<rte_flow_i
   hash.types = RTE_ETH_RSS_TCP;
   hash.queue = queues.data();
   hash.queue_num = static_cast<uint32_t>(queues.size());
-  const rte_flow_action actions[] = {queues.size() == 1 ? rte_flow_action{RTE_FLOW_ACTION_TYPE_QUEUE, &queue}
-                                                        : rte_flow_action{RTE_FLOW_ACTION_TYPE_RSS, &hash},
-                                     {RTE_FLOW_ACTION_TYPE_END, nullptr}};
+  rte_flow_action actions[] = {{RTE_FLOW_ACTION_TYPE_QUEUE, &queue}, {RTE_FLOW_ACTION_TYPE_END, nullptr}};
   rte_flow_error error{};
-  rte_flow* rule = rte_flow_create(port_id_, &attributes, pattern.data(), actions, &error);
+  rte_flow* rule = nullptr;
+  // With one queue first: igb accepts any pattern before an RSS action, and applies that to every frame.
+  if (rte_flow_validate(port_id_, &attributes, pattern.data(), actions, &error) == 0) {
+    if (queues.size() > 1) actions[0] = {RTE_FLOW_ACTION_TYPE_RSS, &hash};
+    rule = rte_flow_create(port_id_, &attributes, pattern.data(), actions, &error);
+  }
   if (rule == nullptr) {
     log_warning("the card refused the flow rule for {} ({}); under overload those frames are lost like SYNs",
                 name, error.message != nullptr ? error.message : "no reason given");

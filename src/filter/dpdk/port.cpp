@@ -10,10 +10,11 @@ namespace syntick {
 
 DpdkPort::DpdkPort(std::string name, const PortConfig& config) : name_(std::move(name)), config_(config) {
   if (rte_eth_dev_get_port_by_name(name_.c_str(), &id_) != 0) {
-    throw InputError(fmt::format(
-        "no DPDK driver has opened {}; install its librte-net-* package, or librte-meta-net for all of them, "
-        "and stop any other process that uses it",
-        name_));
+    throw InputError(
+        fmt::format("no DPDK driver has opened {}; unless the lines above give a reason, install its "
+                    "librte-net-* package, "
+                    "or librte-meta-net for all of them",
+                    name_));
   }
   check_dpdk_result(rte_eth_dev_info_get(id_, &device_), "read the attributes of " + name_);
   check_limits();

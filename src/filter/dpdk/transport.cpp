@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"
+#include "base/services.hpp"
 #include "base/tun_device.hpp"
 #include "filter/command.hpp"
 #include "filter/dpdk/options.hpp"
@@ -27,8 +28,11 @@ class DpdkTransport final : public FilterTransport {
   std::string get_selecting_flag() const override { return "--dpdk-port"; }
   bool is_selected() const override { return !options_.eal.device.text.empty(); }
 
-  void set_services(const ServiceSet& services) override {
+  const ServiceSet& set_services(const ServiceSet& services) override {
+    // The router may still send the sessions of a removed address here, and the host would drop them.
+    returned_services_ = retain_addresses(services, returned_services_);
     if (relay_) relay_->set_services(services);
+    return returned_services_;
   }
 
   void check_host(const NodeConfig& config, HostCheck& check) override {
@@ -49,6 +53,7 @@ class DpdkTransport final : public FilterTransport {
     port_.emplace(options_.eal.device.get_name(), make_port_config(config));
     if (tap.is_open()) add_host_workers(node, config, std::move(tap));
     add_filter_workers(node, filters);
+    returned_services_ = config.services;
 
     node.set_probe_log(probe_log_);
     node.add_readiness_check([this]() -> std::optional<std::string> {
@@ -168,6 +173,7 @@ class DpdkTransport final : public FilterTransport {
   }
 
   DpdkOptions options_;
+  ServiceSet returned_services_{};
   ProbeLog probe_log_{};
   std::optional<DpdkPort> port_;
   std::optional<HostLink> host_link_;

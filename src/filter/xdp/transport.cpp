@@ -60,10 +60,11 @@ class XdpTransport final : public FilterTransport {
     return program_->get_filter_state();
   }
 
-  void set_services(const ServiceSet& services) override {
+  const ServiceSet& set_services(const ServiceSet& services) override {
     program_->set_services(services);
     monitor_->set_services(services);
     relay_->set_services(services);
+    return services;
   }
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& /*filters*/) override {

@@ -1,6 +1,6 @@
 syntick_add_executable(syntick-dpdk syntick_filter_dpdk)
 target_sources(syntick-dpdk PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/wiping_allocator.cpp)
-install(TARGETS syntick-dpdk COMPONENT syntick-dpdk)
+install(TARGETS syntick-dpdk COMPONENT syntick-dpdk EXCLUDE_FROM_ALL)
 syntick_mark_control_plane(syntick-dpdk)
 if(SYNTICK_SANITIZERS)
   target_compile_definitions(syntick-dpdk PRIVATE SYNTICK_HAS_SANITIZERS)
