@@ -32,7 +32,9 @@ SYNTICK_INLINE uint64_t hash_syn(const KeyedHash& hash, PacketView packet, const
 }  // namespace
 
 Filter::Filter(const ServiceSet& services, std::shared_ptr<FilterState> state, InstructionSet instruction_set)
-    : responder_(services, instruction_set), state_(std::move(state)) {}
+    : responder_(services, instruction_set), state_(std::move(state)) {
+  responder_.look_up_known_syns({&state_->shares.hash, &state_->known_syn_tags});
+}
 
 void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
   if (service_updates_ != nullptr) {
@@ -115,22 +117,27 @@ bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
 void Filter::pass_known_syns(std::span<const PacketView> packets) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
   KnownSynTags& tags = state_->known_syn_tags;
-  const KeyedHash hash = state_->shares.hash;  // in registers
-  uint64_t hashes[kMaxBatchSize];
+  struct Candidate {
+    uint64_t hash;
+    uint32_t index;
+  } candidates[kMaxBatchSize];
+  uint32_t candidate_count = 0;
   // In a pass of its own, so that the cache misses overlap.
-  visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
-    hashes[index] = hash_syn(hash, packets[index], responder_.get_services());
-    __builtin_prefetch(&tags.get_word(hashes[index]));
-  });
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    const uint64_t bits = find_bytes(result_.outcomes + first, Outcome::kSynAnswered) &
+                          find_bytes(result_.known_flags + first, uint8_t{1});
+    visit_bits(bits & get_chunk_mask(first, packet_count), first, [&](uint32_t index) {
+      const uint64_t hash = hash_syn(state_->shares.hash, packets[index], responder_.get_services());
+      if (!tags.may_contain_syn(hash)) return;
+      __builtin_prefetch(&state_->known_syns.get_bucket(hash));
+      candidates[candidate_count++] = {hash, index};
+    });
+  }
   bool has_known_syn = false;
-  visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
-    if (!tags.may_contain_syn(hashes[index])) [[likely]]
-      return;
-    const Outcome outcome = tags.screen_syn(state_->known_syns, hashes[index], now_ns_);
-    if (outcome == Outcome::kSynAnswered) return;
-    result_.outcomes[index] = outcome;
-    has_known_syn = true;
-  });
+  for (const auto [hash, index] : std::span(candidates, candidate_count)) {
+    result_.outcomes[index] = tags.screen_syn(state_->known_syns, hash, now_ns_);
+    has_known_syn |= result_.outcomes[index] != Outcome::kSynAnswered;
+  }
   if (has_known_syn) result_.count_outcomes(packet_count);
 }
 

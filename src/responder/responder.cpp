@@ -55,7 +55,8 @@ LaneJob make_job(std::span<const PacketView> packets, const ServiceSet* services
           result.outcomes + first,
           result.service_indexes + first,
           result.tcp_flags + first,
-          result.probe_flags + first};
+          result.probe_flags + first,
+          result.known_flags + first};
 }
 
 // Some of a batch's packets, each with its index in the batch.
@@ -77,6 +78,7 @@ struct PacketList {
       output.service_indexes[index] = result.service_indexes[position];
       output.tcp_flags[index] = result.tcp_flags[position];
       output.probe_flags[index] = result.probe_flags[position];
+      std::memcpy(output.known_flags + index, result.known_flags + position, 1);
       std::memcpy(output.reply_sizes + index, result.reply_sizes + position, 1);
       std::memcpy(output.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
     }
@@ -183,6 +185,7 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
     BatchResult result;
     LaneJob list_job = make_job({list.packets, list.count}, job.services, job.key, result);
     list_job.prefetch_queue = job.prefetch_queue;
+    list_job.known_syns = job.known_syns;
     kernels.get_family(is_ipv4).process_packets(list_job);
     list.scatter_results(result, job);
   }
@@ -257,6 +260,7 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
     LaneJob job =
         make_job(packets.subspan(first, count), &services_, is_shedding ? nullptr : keys.keys, result, first);
     job.prefetch_queue = prefetch_queue_;
+    job.known_syns = known_syns_;
     run_kernels(*kernels_, job);
   } else {
     std::fill_n(outcomes, count, kUndecided);
@@ -280,6 +284,7 @@ Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool 
   const SynOffer<uint32_t> offer = get_offer(syn);
   if (offer.mss < get_min_mss(is_ipv4)) return Outcome::kMssTooSmall;
   if (is_shedding) return Outcome::kShed;
+  result.known_flags[index] = 1;
   result.reply_sizes[index] = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, result.replies[index])
                                       : write_reply<false>(keys.keys[0], syn, offer, result.replies[index]);
   return Outcome::kSynAnswered;

@@ -28,6 +28,7 @@ struct BatchResult {
   uint8_t tcp_flags[kMaxBatchSize];
   uint8_t service_indexes[kMaxBatchSize];  // as ServiceMatch::index, for those packets
   uint8_t probe_flags[kMaxBatchSize];      // 1 if has_probe_window(), for those packets
+  uint8_t known_flags[kMaxBatchSize];  // for answered SYNs, after look_up_known_syns(): 1 if it may be known
   uint32_t reply_count;
   // Ascending indexes of the packets that were neither answered nor shed; few during a SYN flood.
   uint16_t other_indexes[kMaxBatchSize];
@@ -82,6 +83,8 @@ class Responder {
   // For packets that do not lie back to back: vector code then prefetches from `queue`, and not the bytes
   // that follow the batch. `queue` must outlive the responder.
   void set_prefetch_queue(PrefetchQueue* queue) { prefetch_queue_ = queue; }
+  // Makes results include `known_flags`. Both tables must outlive the responder.
+  void look_up_known_syns(const KnownSynLookup& lookup) { known_syns_ = lookup; }
   InstructionSet get_instruction_set() const { return instruction_set_; }
 
  private:
@@ -94,6 +97,7 @@ class Responder {
   InstructionSet instruction_set_;
   const LaneKernels* kernels_;  // nullptr for kScalar
   PrefetchQueue* prefetch_queue_ = nullptr;
+  KnownSynLookup known_syns_;
 };
 
 }  // namespace syntick

@@ -18,12 +18,16 @@ class FilterTest : public testing::Test {
   Outcome process_segment(const Segment& segment) { return process_segments({segment}).outcomes[0]; }
 
   const BatchResult& process_segments(const std::vector<Segment>& segments) {
+    return process_segments(segments, filter_);
+  }
+
+  const BatchResult& process_segments(const std::vector<Segment>& segments, Filter& filter) {
     bytes_.assign(segments.size(), {});
     std::vector<PacketView> packets;
     for (size_t index = 0; index < segments.size(); ++index)
       packets.push_back(
           {bytes_[index].data(), write_segment(segments[index], kPayload, bytes_[index].data())});
-    return filter_.process_batch(packets, keys_);
+    return filter.process_batch(packets, keys_);
   }
 
   uint64_t count_packets(Outcome outcome) const {
@@ -95,6 +99,26 @@ TEST(KnownSynTagsTest, NewTagsMissNoInheritedEntryAndRuleOutMostOthers) {
   uint32_t match_count = 0;
   for (uint32_t index = 0; index < kCount; ++index) match_count += tags.may_contain_syn(draw_hash());
   EXPECT_LT(match_count, kCount / 30);
+}
+
+TEST_F(FilterTest, EveryInstructionSetFindsTheKnownSynsOfABatch) {
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    // Computed words, since lanes rule out no SYN by the others.
+    for (uint64_t index = 0; index < std::size(state_->known_syns.buckets); ++index)
+      state_->insert_known_syn(index << (64 - KnownSyns::kBucketBitCount) | KnownSyns::kMaxRepeatCount);
+    std::vector<Segment> syns;
+    for (uint32_t index = 0; index < 300; ++index) {
+      const Segment& syn = syns.emplace_back(generator_.draw_syn(index % 5 != 0));
+      if (index % 3 == 0) state_->insert_known_syn(state_->hash_syn(syn.flow, syn.sequence));
+    }
+    Filter filter(kServices, state_, instruction_set);
+    const BatchResult& result = process_segments(syns, filter);
+    for (uint32_t index = 0; index < syns.size(); ++index)
+      ASSERT_EQ(result.outcomes[index], index % 3 == 0 ? Outcome::kStandby : Outcome::kSynAnswered) << index;
+    if (instruction_set != InstructionSet::kScalar) {
+      EXPECT_LT(std::count(result.known_flags, result.known_flags + syns.size(), 1), 125);
+    }
+  }
 }
 
 TEST_F(FilterTest, PassesTheRepeatsOfKnownSyns) {

@@ -4,6 +4,8 @@
 
 #include <rte_ethdev.h>
 
+#include <tmmintrin.h>
+
 #include <span>
 
 #include "filter/dpdk/port.hpp"
@@ -12,6 +14,13 @@
 namespace syntick {
 
 inline uint8_t* get_frame_data(rte_mbuf* frame) { return rte_pktmbuf_mtod(frame, uint8_t*); }
+
+// As swap_mac_addresses(), with one store.
+inline void address_to_sender(uint8_t* frame) {
+  const __m128i order = _mm_setr_epi8(6, 7, 8, 9, 10, 11, 0, 1, 2, 3, 4, 5, 12, 13, 14, 15);
+  auto* header = reinterpret_cast<__m128i*>(frame);
+  _mm_storeu_si128(header, _mm_shuffle_epi8(_mm_loadu_si128(header), order));
+}
 
 class FrameQueue {
  public:

@@ -10,15 +10,15 @@
 namespace syntick {
 namespace {
 
-constexpr uint32_t kReplyCopySize = sizeof(SynAck<uint32_t, false>::words);
-
-// As find_ip_header(), without a branch on the address family, which an attacker would vary.
+// The offset of the IP header, or 0 if the frame is not an IP packet for `mac_address`. Has no branch on the
+// address family, which an attacker would vary.
 SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, MacAddress mac_address) {
-  if (load_mac_address(frame) != mac_address) [[unlikely]]
+  constexpr uint32_t kTypeAndVersionMask = to_wire(0xffff'f000);
+  const uint32_t type_and_version = load_raw<uint32_t>(frame + 2 * kMacAddressSize) & kTypeAndVersionMask;
+  const uint32_t mismatch = get_min(type_and_version ^ to_wire(kEtherTypeIpv4 << 16 | 0x4000U),
+                                    type_and_version ^ to_wire(uint32_t{kEtherTypeIpv6} << 16 | 0x6000U));
+  if ((load_raw<uint64_t>(frame) ^ static_cast<uint64_t>(mac_address)) << 16 != 0) [[unlikely]]
     return 0;
-  const uint32_t type_and_version = load_be32(frame + 2 * kMacAddressSize) >> 12;
-  const uint32_t mismatch =
-      get_min(type_and_version ^ (kEtherTypeIpv4 << 4 | 4U), type_and_version ^ (kEtherTypeIpv6 << 4 | 6U));
   if (mismatch == 0 && size > kMaxLinkHeaderSize) [[likely]]
     return kEthernetHeaderSize;
   return find_ip_header(frame, frame + size);
@@ -71,53 +71,67 @@ uint32_t DpdkWorker::transmit_host_frames() {
   return count;
 }
 
+// Each family is a batch of its own, which fills the vector lanes. A flow's frames keep their order.
 void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
-  PacketView packets[kBatchSize];
-  uint32_t packet_count = 0;
+  // IPv4 from index 0, and IPv6 from kBatchSize.
+  PacketView packets[2 * kBatchSize];
+  rte_mbuf* sorted_frames[2 * kBatchSize];
+  size_t ipv4_end = 0;
+  size_t ipv6_end = kBatchSize;
   const MacAddress mac_address = mac_address_;
   for (rte_mbuf* frame : frames) {
     const uint8_t* data = get_frame_data(frame);
-    const uint32_t ip_offset = find_own_packet(data, frame->data_len, mac_address);
+    const uint32_t size = frame->data_len;
+    const uint32_t ip_offset = find_own_packet(data, size, mac_address);
     if (ip_offset == 0) [[unlikely]] {
       pass_to_host(frame, role);
       continue;
     }
-    frames[packet_count] = frame;
-    packets[packet_count++] = {data + ip_offset, frame->data_len - ip_offset};
+    const size_t is_ipv6 = data[ip_offset] >> 5 & 1;
+    const size_t index = is_ipv6 != 0 ? ipv6_end : ipv4_end;
+    ipv6_end += is_ipv6;
+    ipv4_end += is_ipv6 ^ 1;
+    sorted_frames[index] = frame;
+    packets[index] = {data + ip_offset, size - ip_offset};
   }
-  if (packet_count == 0) return;
-  const BatchResult& result =
-      filter_.process_batch({packets, packet_count}, keys_.get_live_keys(get_unix_time_ms()));
+  const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
+  filter_packets<true>({packets, ipv4_end}, sorted_frames, keys, role);
+  filter_packets<false>({packets + kBatchSize, ipv6_end - kBatchSize}, sorted_frames + kBatchSize, keys,
+                        role);
+}
 
+template <bool kIsIpv4>
+void DpdkWorker::filter_packets(std::span<const PacketView> packets, rte_mbuf* const* frames,
+                                const LiveKeys& keys, QueueRole role) {
+  if (packets.empty()) return;
+  const BatchResult& result = filter_.process_batch(packets, keys);
   // Sessions' frames come first, so a full transmit ring drops replies before them.
-  uint32_t returned_count = 0;
-  uint32_t dropped_count = 0;
+  rte_mbuf** returned_end = returned_.frames + returned_.count;
   for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
     const Outcome outcome = result.outcomes[index];
     if (outcome == Outcome::kOtherTraffic && !is_for_service(packets[index])) {
       pass_to_host(frames[index], role);
     } else if (get_verdict(outcome) == Verdict::kPass) {
-      swap_mac_addresses(get_frame_data(frames[index]));
-      returned_.frames[returned_count++] = frames[index];
+      address_to_sender(get_frame_data(frames[index]));
+      *returned_end++ = frames[index];
     } else {
-      dropped_.frames[dropped_count++] = frames[index];
+      dropped_.frames[dropped_.count++] = frames[index];
     }
   }
-  visit_outcomes(result.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
+  visit_outcomes(result.outcomes, packets.size(), Outcome::kSynAnswered, [&](size_t index) {
+    constexpr size_t kCopySize = (sizeof(SynAck<uint32_t, kIsIpv4>::words) + 15) / 16 * 16;
     rte_mbuf* frame = frames[index];
     uint8_t* data = get_frame_data(frame);
     const auto ip_offset = static_cast<uint32_t>(packets[index].data - data);
-    swap_mac_addresses(data);
-    std::memcpy(data + ip_offset, result.replies[index], kReplyCopySize);
     frame->pkt_len = frame->data_len = ip_offset + result.reply_sizes[index];
-    returned_.frames[returned_count++] = frame;
+    address_to_sender(data);
+    std::memcpy(data + ip_offset, result.replies[index], kCopySize);
+    *returned_end++ = frame;
   });
-  if (result.shed_count != 0) {
-    visit_outcomes(result.outcomes, packet_count, Outcome::kShed,
-                   [&](uint32_t index) { dropped_.frames[dropped_count++] = frames[index]; });
-  }
-  returned_.count = returned_count;
-  dropped_.count = dropped_count;
+  returned_.count = returned_end - returned_.frames;
+  if (result.shed_count == 0) return;
+  visit_outcomes(result.outcomes, packets.size(), Outcome::kShed,
+                 [&](uint32_t index) { dropped_.frames[dropped_.count++] = frames[index]; });
 }
 
 bool DpdkWorker::is_for_service(PacketView packet) const {

@@ -46,6 +46,9 @@ class alignas(64) DpdkWorker {
   uint32_t serve_queue(FrameQueue& queue);
   uint32_t transmit_host_frames();
   void filter_frames(std::span<rte_mbuf*> frames, QueueRole role);
+  template <bool kIsIpv4>
+  void filter_packets(std::span<const PacketView> packets, rte_mbuf* const* frames, const LiveKeys& keys,
+                      QueueRole role);
   bool is_for_service(PacketView packet) const;
   void pass_to_host(rte_mbuf* frame, QueueRole role);
   void transmit_frames(FrameQueue& queue);

@@ -19,6 +19,10 @@ struct Avx2Lanes {
   static SYNTICK_INLINE Word gather_words(const void* base, Word offset) {
     return Word(_mm256_i32gather_epi32(static_cast<const int*>(base), __m256i(offset), 1));
   }
+  static SYNTICK_INLINE Wide gather_wides(const void* base, Wide index) {
+    return Wide(
+        _mm256_i64gather_epi64(static_cast<const long long*>(base), __m256i(index), sizeof(uint64_t)));
+  }
   static SYNTICK_INLINE Word look_up(const uint8_t* table, Word index) {
     return gather_words(table, index) & 0xff;
   }

@@ -20,6 +20,9 @@ struct Avx512Lanes {
   static SYNTICK_INLINE Word gather_words(const void* base, Word offset) {
     return Word(_mm512_i32gather_epi32(__m512i(offset), base, 1));
   }
+  static SYNTICK_INLINE Wide gather_wides(const void* base, Wide index) {
+    return Wide(_mm512_i64gather_epi64(__m512i(index), base, sizeof(uint64_t)));
+  }
   // A permutation reads 128 bytes of the table. For the profile table, that is faster than a gather.
   template <uint32_t kSize>
   static SYNTICK_INLINE Word look_up(const uint8_t (&table)[kSize], Word index) {

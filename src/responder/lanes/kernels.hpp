@@ -18,6 +18,14 @@ inline constexpr uint32_t kPacketReadSize = 128;
 inline constexpr Outcome kUndecided = Outcome::kOtherTraffic;
 inline constexpr uint32_t kMaxChunkSize = 64;
 
+struct KeyedHash;
+struct KnownSynTags;
+
+struct KnownSynLookup {
+  const KeyedHash* hash = nullptr;
+  const KnownSynTags* tags = nullptr;  // nullptr: `known_flags` is not written
+};
+
 // The output arrays are indexed like `packets`, and are written up to the next multiple of kMaxChunkSize.
 struct LaneJob {
   const PacketView* packets;
@@ -30,6 +38,8 @@ struct LaneJob {
   uint8_t* service_indexes;
   uint8_t* tcp_flags;
   uint8_t* probe_flags;
+  uint8_t* known_flags;
+  KnownSynLookup known_syns{};
   PrefetchQueue* prefetch_queue = nullptr;  // nullptr: the packets lie back to back
 };
 

@@ -6,6 +6,7 @@
 #include "probe/format.hpp"
 #include "responder/lanes/group.hpp"
 #include "responder/lanes/hash_lanes.hpp"
+#include "responder/lanes/known_syn_lanes.hpp"
 #include "responder/lanes/prefetcher.hpp"
 #include "responder/lanes/screening.hpp"
 #include "responder/lanes/validation.hpp"
@@ -53,6 +54,10 @@ class Pipeline {
       groups[index] = groups_ + get_min(index, group_count - 1);
     if (!has_common_layouts) scan_options(groups);
     if (job_.key != nullptr && syn_lanes != 0) {
+      for (uint32_t index = 0; index < group_count && job_.known_syns.tags != nullptr; ++index) {
+        Lanes::store_bytes(match_known_syns<Lanes>(job_.known_syns, groups_[index].identity),
+                           job_.known_flags + first + index * Lanes::kCount);
+      }
       for (uint32_t index = 0; index < group_count; index += 2)
         hash_groups(*groups[index], *groups[index + 1]);
       for (uint32_t index = 0; index < group_count; ++index)
