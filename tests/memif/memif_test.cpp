@@ -1,13 +1,16 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/services.hpp"
 #include "generators/test_plan.hpp"
 #include "memif/flood.hpp"
 #include "memif/receiver.hpp"
+#include "packet/parse.hpp"
 #include "responder/responder.hpp"
+#include "router/ecmp.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -103,6 +106,31 @@ TEST_F(MemifTest, CountsNoCorruptedReplyAsRight) {
   }
   EXPECT_EQ(counters_.flood_replies.get(), 0U);
   EXPECT_EQ(counters_.wrong_replies.get() + counters_.other_frames.get(), 16 * kRingSize);
+}
+
+TEST_F(MemifTest, FloodHasNewTuplesFromItsPrefixesOnly) {
+  plan_.floods[0].source_prefixes = {parse_prefix("198.18.0.0/15"), parse_prefix("2001:db8:2::/104")};
+  std::set<uint64_t> tuple_hashes;
+  exchange_frames([&](uint8_t* frame, uint32_t& size) {
+    Segment syn;
+    ASSERT_EQ(parse_segment({frame + kEthernetHeaderSize, size - kEthernetHeaderSize}, syn),
+              ParseStatus::kOk);
+    Address network = syn.flow.source;
+    network.words[3] &= to_wire(syn.flow.is_ipv4() ? 0xfffe'0000 : 0xff00'0000);
+    EXPECT_EQ(network, plan_.floods[0].source_prefixes[syn.flow.is_ipv4() ? 0 : 1].address);
+    EXPECT_GE(syn.flow.source_port, kFirstClientPort);
+    tuple_hashes.insert(hash_tuple(syn.flow));
+  });
+  EXPECT_EQ(tuple_hashes.size(), kRingSize);
+
+  plan_.floods[0].tuple_count = 5;
+  tuple_hashes.clear();
+  exchange_frames([&](uint8_t* frame, uint32_t& size) {
+    Segment syn;
+    parse_segment({frame + kEthernetHeaderSize, size - kEthernetHeaderSize}, syn);
+    tuple_hashes.insert(hash_tuple(syn.flow));
+  });
+  EXPECT_EQ(tuple_hashes.size(), 5U);
 }
 
 TEST_F(MemifTest, CountsTheFloodThatFindsTheRingFullAndEnds) {

@@ -29,6 +29,12 @@ class PacketForger {
   // Fills up to kForgeBatchSize `packets`.
   void forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const;
 
+  bool has_random_tuples() const { return tuple_source_.is_random(); }
+  // The bits of a source address's last word that may take any value.
+  uint32_t get_random_address_bits(Family family) const {
+    return tuple_source_.get_random_address_bits(family);
+  }
+
  private:
   // A packet of one stack, MSS, shape and family whose varying fields are zero, with the checksum of the
   // rest.

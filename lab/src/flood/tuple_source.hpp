@@ -17,6 +17,9 @@ class TupleSource {
 
   // True if every packet has a new tuple from source_prefixes, which reads no large table.
   bool is_random() const { return flood_.source == FloodSource::kRandom && flood_.tuple_count == 0; }
+  uint32_t get_random_address_bits(Family family) const {
+    return is_random() ? prefix_samplers_[static_cast<size_t>(family)].get_common_host_bits() : 0;
+  }
   Family draw_family(Random& random) const { return population_.draw_family(random); }
   // Needs is_random(). Inlined for one family, it computes only the words that the caller uses.
   SYNTICK_INLINE Flow draw_random_flow(Family family, Random& random) const {

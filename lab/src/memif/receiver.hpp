@@ -44,11 +44,11 @@ class alignas(64) MemifReceiver {
   const MemifReceiverCounters& get_counters() const { return counters_; }
 
  private:
-  FrameKind classify_frame(const uint8_t* frame, uint32_t size) const;
+  void handle_other_frame(std::span<const uint8_t> frame, const FrameHandler& handle_frame);
   void validate_cookie(PacketView packet);
 
   MemifRing ring_;
-  LinkAddresses addresses_;
+  uint8_t mac_addresses_[2 * kMacAddressSize]{};  // of a reply
   std::optional<KeyReader> keys_;
   uint32_t tail_ = 0;
   MemifReceiverCounters counters_;

@@ -25,6 +25,12 @@ struct MemifRingHeader {
 };
 static_assert(sizeof(MemifRingHeader) == 128);
 
+// Takes two cache lines from their owner in one transfer each. __builtin_prefetch() would need -mprfchw; CPUs
+// without the instruction ignore it.
+inline void prefetch_line_pair(const void* address) {
+  asm volatile("prefetchw (%0); prefetchw 64(%0)" : : "r"(address));
+}
+
 struct MemifRing {
   static constexpr uint32_t kDescriptorsPerLine = 64 / sizeof(MemifDescriptor);
 
@@ -41,6 +47,12 @@ struct MemifRing {
   }
   MemifDescriptor& get_descriptor(uint32_t slot) const {
     return reinterpret_cast<MemifDescriptor*>(header + 1)[slot & mask];
+  }
+  // The buffers of `count` slots from `first` on.
+  void list_buffers(uint32_t first, uint32_t count, uint8_t** __restrict buffers) const {
+    for (uint32_t index = 0; index < count; index += kDescriptorsPerLine)
+      __builtin_prefetch(&get_descriptor(first + index));
+    for (uint32_t index = 0; index < count; ++index) buffers[index] = get_buffer(first + index);
   }
   uint8_t* get_buffer(uint32_t slot) const {
     const MemifDescriptor& descriptor = get_descriptor(slot);

@@ -2,17 +2,15 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
+
+#include "memif/frame_template.hpp"
 
 namespace syntick::lab {
 namespace {
 
-constexpr uint32_t kWritePrefetchDistance = 12;
-
-// __builtin_prefetch() would need -mprfchw. CPUs without the instruction ignore it.
-SYNTICK_INLINE void prefetch_for_write(const void* address) {
-  asm volatile("prefetchw (%0)" : : "r"(address));
-}
+constexpr uint32_t kWritePrefetchDistance = 8;
+constexpr uint32_t kMaxWriteCount = 256;
+constexpr uint32_t kFramesPerTemplate = 16;
 
 }  // namespace
 
@@ -39,43 +37,44 @@ bool MemifSender::send_frame(std::span<const uint8_t> frame) {
 }
 
 uint32_t MemifSender::send_flood(const PacketForger& forger, Random& random, uint32_t count) {
-  count = std::min(count, count_free_slots(count + kWritePrefetchDistance));
-  if (count == 0) return 0;
-  std::array<ForgedPacket, kForgeBatchSize> packets;
-  for (uint32_t first = 0; first < count; first += kForgeBatchSize) {
-    const std::span batch = std::span(packets).first(std::min<size_t>(count - first, kForgeBatchSize));
-    const uint32_t end = std::min<uint32_t>(batch.size() + kWritePrefetchDistance, free_count_);
-    for (uint32_t index = 0; index < end; index += MemifRing::kDescriptorsPerLine)
-      prefetch_for_write(&ring_.get_descriptor(tail_ + index));
-    forger.forge_packets(random.draw_bits(), batch);
-    write_packets(batch);
-  }
-  ring_.publish_tail(tail_);
+  count = std::min(count, count_free_slots(count));
+  const uint32_t batch_size = forger.has_random_tuples() ? kMaxWriteCount : kForgeBatchSize;
+  for (uint32_t first = 0; first < count; first += batch_size)
+    write_batch(forger, random, std::min(count - first, batch_size));
+  if (count != 0) ring_.publish_tail(tail_);
   return count;
 }
 
-void MemifSender::write_packets(std::span<const ForgedPacket> packets) {
+void MemifSender::write_batch(const PacketForger& forger, Random& shared_random, uint32_t count) {
   // Local copies, which the stores to the frames cannot alias.
   const MemifRing ring = ring_;
-  const uint32_t end = tail_ + free_count_;
-  uint32_t slot = tail_;
-  for (const ForgedPacket& packet : packets) {
-    if (end - slot > kWritePrefetchDistance) {
-      const uint8_t* later_frame = ring.get_buffer(slot + kWritePrefetchDistance);
-      prefetch_for_write(later_frame);
-      prefetch_for_write(later_frame + 64);
-    }
-    uint8_t* frame = ring.get_buffer(slot);
-    const uint32_t ipv6_mask = 0 - (packet.bytes[0] >> 5 & 1U);
-    std::memcpy(frame, link_header_, sizeof(link_header_));
-    store_be16(frame + 2 * kMacAddressSize, kEtherTypeIpv4 ^ ((kEtherTypeIpv4 ^ kEtherTypeIpv6) & ipv6_mask));
-    std::memcpy(frame + kEthernetHeaderSize, packet.bytes.data(), packet.bytes.size());
-    MemifDescriptor& descriptor = ring.get_descriptor(slot++);
+  const uint32_t tail = tail_;
+  Random random(shared_random.draw_bits());
+  for (uint32_t index = 0; index < count; index += 2 * MemifRing::kDescriptorsPerLine)
+    prefetch_line_pair(&ring.get_descriptor(tail + index));
+
+  const bool is_varied = forger.has_random_tuples();
+  const uint32_t template_count = is_varied ? (count + kFramesPerTemplate - 1) / kFramesPerTemplate : count;
+  std::array<ForgedPacket, kForgeBatchSize> packets;
+  forger.forge_packets(random.draw_bits(), std::span(packets).first(template_count));
+  uint8_t* frames[kMaxWriteCount + kWritePrefetchDistance];
+  ring.list_buffers(tail, count, frames);
+  std::fill_n(frames + count, kWritePrefetchDistance, frames[count - 1]);
+  std::for_each_n(frames, kWritePrefetchDistance, prefetch_line_pair);
+  std::array<FrameTemplate, kForgeBatchSize> templates;
+  for (uint32_t index = 0; index < template_count; ++index)
+    templates[index].assign(link_header_, packets[index], forger);
+
+  for (uint32_t index = 0; index < count; ++index) {
+    prefetch_line_pair(frames[index + kWritePrefetchDistance]);
+    const uint64_t bits = random.draw_bits();
+    const FrameTemplate& source = templates[is_varied ? (bits >> 48) * template_count >> 16 : index];
+    MemifDescriptor& descriptor = ring.get_descriptor(tail + index);
+    descriptor.size = source.write_frame(bits, frames[index]);
     descriptor.flags = 0;
-    descriptor.size = kEthernetHeaderSize + packet.size;
   }
-  tail_ = slot;
-  free_count_ = end - slot;
+  tail_ += count;
+  free_count_ -= count;
 }
 
 }  // namespace syntick::lab

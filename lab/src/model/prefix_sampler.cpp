@@ -20,6 +20,7 @@ PrefixSampler::PrefixSampler(std::span<const Prefix> prefixes, Family family) {
       network.words[index] = prefix.address.words[index] & ~host_mask.words[index];
     }
     ranges_.push_back({std::bit_cast<Halves>(network), std::bit_cast<Halves>(host_mask)});
+    common_host_bits_ &= host_mask.words[3];
     sizes.push_back(std::ldexp(1, 128 - static_cast<int>(prefix.length)));
     address_count_ += sizes.back();
   }

@@ -24,6 +24,9 @@ class PrefixSampler {
 
   double get_address_count() const { return address_count_; }
 
+  // The bits of an address's last word that no prefix fixes.
+  uint32_t get_common_host_bits() const { return common_host_bits_; }
+
   Address draw_address(Random& random) const {
     const Range& range = ranges_[ranges_.size() == 1 ? 0 : range_sampler_.draw_index(random)];
     return std::bit_cast<Address>(Halves{range.network[0] | (random.draw_bits() & range.host_mask[0]),
@@ -41,6 +44,7 @@ class PrefixSampler {
   std::vector<Range> ranges_;
   WeightedSampler range_sampler_;
   double address_count_ = 0;
+  uint32_t common_host_bits_ = UINT32_MAX;
 };
 
 }  // namespace syntick::lab
