@@ -60,7 +60,7 @@ demo-linux: build
 
 # Called by bench/run. A benchmark that is a script measures the product's binaries.
 build-benchmark:
-	@$(INSTALL_PACKAGES) build $(filter bench-veth bench-server,bench-$(BENCHMARK))
+	@$(INSTALL_PACKAGES) build $(filter bench-veth bench-server,bench-$(BENCHMARK)) $(filter dpdk,$(BENCHMARK))
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CONFIGURE) -DBUILD_TESTING=OFF
 	$(COMPILE) --target $(if $(wildcard bench/$(BENCHMARK)/run),syntick syntick-lab) \
 	  $(if $(wildcard bench/$(BENCHMARK)/CMakeLists.txt),bench-$(BENCHMARK))

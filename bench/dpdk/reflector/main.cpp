@@ -1,5 +1,6 @@
 // The least that a DPDK responder can do: it swaps each frame's MAC addresses and returns it. It has the
-// filter's port, memory, batches and prefetching, and none of its other queues.
+// filter's port, memory, batches and prefetching, and none of its other queues. It touches
+// only a frame's first cache line, where the filter needs two.
 #include <fmt/core.h>
 
 #include "base/clock.hpp"
@@ -32,8 +33,8 @@ void run_reflector(const std::string& device, int cpu) {
         continue;
       }
       for (rte_mbuf* frame : frames) {
-        prefetches.prefetch_frames(1);
-        swap_mac_addresses(get_frame_data(frame));
+        prefetches.prefetch_frames<false>(1);
+        address_to_sender(get_frame_data(frame));
       }
       queue.transmit_frames(frames, prefetches);
     }
