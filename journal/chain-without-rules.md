@@ -3,7 +3,7 @@
 ## Problem
 
 Beside NAT, `test_rules_judge_and_count_each_connection_once` counted 7 SYNs for 6 connections, once in a run of CI. A loop that replaced the ruleset and then opened six
-connections did so in 3 of about 2,000 rounds on a loaded machine. So a reload of the firewall could charge a client twice against a rate limit.
+connections did so in 3 of about 2,100 rounds on a loaded machine. So a reload of the firewall could charge a client twice against a rate limit.
 
 ## Cause
 

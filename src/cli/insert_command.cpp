@@ -82,8 +82,9 @@ class Insertion {
     if (std::ranges::none_of(view.statuses, &NodeStatus::is_silent_server) || is_cut_off(view.statuses))
       return;
     Prober prober(inventory_, ProbeRate::kBrief);
-    for (const int64_t end_ms = get_monotonic_ms() + kProbeCoverageTimeoutMs; view.monotonic_ms < end_ms;) {
+    for (int64_t end_ms = get_monotonic_ms() + kProbeCoverageTimeoutMs; view.monotonic_ms < end_ms;) {
       const ProbeDiagnosis& probes = prober.update(view, {});
+      if (probes.is_starting) end_ms = get_monotonic_ms() + kProbeCoverageTimeoutMs;
       const bool is_unrouted = probes.are_silent_servers_unrouted;
       if (!is_unrouted && probes.is_conclusive()) return;
       if (is_unrouted) poller_.withdraw_silent_servers();

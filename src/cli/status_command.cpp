@@ -58,7 +58,8 @@ class StatusCommand {
     poller_.find_withdrawn_servers(routes_);
     TrafficSample traffic;
     bool has_withdrawn_servers = false;
-    std::optional<int64_t> first_reply_ms;  // traffic.duration_ms when a probe first had a reply
+    int64_t probe_start_ms = 0;             // traffic.duration_ms when the probes were last still starting
+    std::optional<int64_t> first_reply_ms;  // the same when a probe first had a reply
     while (true) {
       const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs);
       traffic.add_sample(view.traffic);
@@ -74,11 +75,13 @@ class StatusCommand {
       // Without probes, so short a sample may miss sparse connections.
       const bool needs_longer_sample = !players.has_open_path && traffic.count_flows() > 0 &&
                                        traffic.duration_ms <= kRepeatStatusIntervalMs;
+      if (probes.is_starting) probe_start_ms = traffic.duration_ms;
       if (!first_reply_ms && probes.is_path_usable) first_reply_ms = traffic.duration_ms;
-      // A verdict on a failure needs most of the timeout, so a slow route_status_command or a late start of
-      // the probes must not count against it.
+      // A verdict on a failure needs most of the timeout, so a slow route_status_command must not count
+      // against it.
       const int64_t timeout_ms =
-          kProbeCoverageTimeoutMs + (probes.has_unexplained_failures ? first_reply_ms.value_or(0) : 0);
+          kProbeCoverageTimeoutMs +
+          (probes.has_unexplained_failures ? first_reply_ms.value_or(probe_start_ms) : probe_start_ms);
       if (duration_ms > 0
               ? traffic.duration_ms >= duration_ms
               : (probes.is_conclusive() && !needs_longer_sample) || traffic.duration_ms >= timeout_ms) {

@@ -64,6 +64,34 @@ TEST(InsertionCheck, NeitherVerifiesNorUndoesAWorkingPath) {
             "unverified: no probes");
 }
 
+// Returns the time of the result, if the probes start after `start_ms` and prove nothing.
+int64_t measure_late_probes(FleetModel fleet, int64_t start_ms, InsertionResult::Kind expected_kind) {
+  fleet.set_routes(RouteState::kInPath);
+  std::vector<NodeStatus> first_statuses = fleet.poll_nodes();
+  FleetView view = make_view(fleet.master, std::move(first_statuses), fleet.time_ms, nullptr);
+  const int64_t command_ms = fleet.time_ms;
+  InsertionCheck check({}, command_ms);
+  ProbeDiagnosis probes;
+  probes.uncovered_names = {"filter0"};
+  probes.awaited_node_count = 1;
+  std::optional<InsertionResult> result;
+  while (!result) {
+    std::vector<NodeStatus> statuses = fleet.poll_nodes();
+    view = make_view(fleet.master, std::move(statuses), fleet.time_ms, &view);
+    probes.is_starting = fleet.time_ms - command_ms <= start_ms;
+    result = check.update(view, probes);
+  }
+  EXPECT_EQ(result->kind, expected_kind);
+  return fleet.time_ms - command_ms;
+}
+
+TEST(InsertionCheck, WaitsForLateProbesUnlessTheCountersShowAnOutage) {
+  FleetModel fleet = make_fleet(50);
+  EXPECT_EQ(measure_late_probes(fleet, 4000, InsertionResult::Kind::kUnverified), 9000);
+  fleet.nodes[0].drops_segments = true;
+  EXPECT_EQ(measure_late_probes(fleet, 4000, InsertionResult::Kind::kFailed), 5000);
+}
+
 TEST(InsertionCheck, FailsIfTrafficBypassesAFilter) {
   const auto lose_route = [](FleetModel& fleet) { fleet.routes["filter0"] = RouteState::kAbsent; };
   EXPECT_THAT(check_insertion(make_fleet(5), lose_route),

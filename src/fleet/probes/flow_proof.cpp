@@ -16,7 +16,6 @@ constexpr size_t kFlowCount = 32;
 constexpr size_t kMinUnmovedCount = 24;
 // Fewer may be the router's own change of its servers, between a flow's two probes.
 constexpr size_t kMinMovedCount = 3;
-constexpr int64_t kMaxStartMs = 15'000;
 
 // An address family has no sessions to lose while the router has no route for it.
 bool is_family_in_use(const FleetView& view, const ProbeHistory& history, bool is_ipv4) {
@@ -64,9 +63,8 @@ std::optional<std::vector<NodeProblem>> FlowProof::update(const FleetView& view,
   const size_t old_step_count = count_steps();
   add_flows(history);
   read_records(view);
-  // The first probe may wait for the kernel's RTNL lock, which the TUN device needs.
   const bool is_starting = history.outcomes.empty() && monitor.get_diagnosis().path_problems.empty() &&
-                           view.monotonic_ms - start_ms_ < kMaxStartMs;
+                           view.monotonic_ms - start_ms_ < kMaxProbeStartMs;
   if (is_starting || count_steps() > old_step_count) progress_ms_ = view.monotonic_ms;
   // Otherwise a flow that arrives nowhere may have moved to a server that does not report.
   const bool do_all_report =

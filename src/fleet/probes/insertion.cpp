@@ -39,10 +39,11 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
     return InsertionResult{InsertionResult::Kind::kVerified,
                            "handshakes cross every filter, and every server opens a connection for a cookie"};
   }
-  const int64_t elapsed_ms = view.monotonic_ms - start_monotonic_ms_;
-  if (elapsed_ms < (probes.is_conclusive() ? kRouteConvergenceMs : kProbeCoverageTimeoutMs))
-    return std::nullopt;
+  if (probes.is_starting) probe_start_ms_ = view.monotonic_ms;
+  const int64_t timeout_ms = probes.is_conclusive() ? kRouteConvergenceMs : kProbeCoverageTimeoutMs;
+  if (view.monotonic_ms - start_monotonic_ms_ < timeout_ms) return std::nullopt;
   problems = find_problems_without_probes(view);
+  if (problems.empty() && view.monotonic_ms - probe_start_ms_ < timeout_ms) return std::nullopt;
   // The other filters show that the probes take the players' path.
   if (problems.empty() && probes.is_path_usable) {
     for (const std::string& name : probes.bypassed_filter_names)

@@ -28,6 +28,7 @@ class InsertionCheck {
 
   TrafficSample baseline_;
   int64_t start_monotonic_ms_;
+  int64_t probe_start_ms_ = start_monotonic_ms_;
   TrafficSample total_;  // since the route command
   uint64_t probe_record_count_ = 0;
   int64_t connectionless_ms_ = 0;  // since a server last opened a connection

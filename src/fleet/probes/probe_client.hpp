@@ -64,7 +64,8 @@ struct ProbeExchange {
 // What happened since the last plan.
 struct ProbeProgress {
   std::vector<ProbeExchange> exchanges{};
-  std::string error{};  // why some or all services cannot be probed, with the setting to change
+  std::string error{};       // why some or all services cannot be probed, with the setting to change
+  bool is_starting = false;  // no probe has been sent yet, for a reason that will pass
 };
 
 class ProbeNetwork {

@@ -29,6 +29,7 @@ struct ProbeDiagnosis {
   bool do_filters_move_flows = false;
   bool has_opened_connection = false;
   bool has_unexplained_failures = false;  // more probes may find a fault
+  bool is_starting = false;               // so this time counts against no timeout
 
   std::vector<NodeProblem> list_failures() const;
   // Why the probes do not prove that players get in through every node. Empty if they do.

@@ -131,6 +131,7 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
   }
   update_next_hops(view);
   diagnosis_ = diagnose_probes(view, history_, progress.error);
+  diagnosis_.is_starting = progress.is_starting;
   if (!credentials) return {};
 
   ProbePlan plan{.key = derive_probe_key(credentials->key),

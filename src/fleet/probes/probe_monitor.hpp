@@ -11,6 +11,8 @@ inline constexpr int64_t kProbePollIntervalMs = 250;
 inline constexpr long kProbePollTimeoutMs = 500;
 // In which a command that ends covers 600 servers.
 inline constexpr int64_t kProbeCoverageTimeoutMs = 5000;
+// The probes' TUN device needs the kernel's RTNL lock, which other programs may hold for seconds.
+inline constexpr int64_t kMaxProbeStartMs = 15'000;
 
 // Samples per second for each filter in the path.
 enum class ProbeRate : uint16_t { kContinuous = 60, kAfterLosses = 120, kBrief = 300 };

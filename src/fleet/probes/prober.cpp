@@ -40,13 +40,15 @@ Prober::Prober(const Inventory& inventory, ProbeRate rate)
     : inventory_(inventory),
       monitor_(rate, inventory.excluded_nodes.size() - select_filters(inventory.excluded_nodes).size(),
                inventory.probe_ports),
-      progress_{.error = find_reason_not_to_probe(inventory)} {
+      progress_{.error = find_reason_not_to_probe(inventory)},
+      start_deadline_ms_(get_monotonic_ms() + kMaxProbeStartMs) {
   if (progress_.error.empty()) thread_ = std::jthread(std::bind_front(&Prober::run_thread, this));
 }
 
 const ProbeDiagnosis& Prober::update(const FleetView& view, const RouteStates& routes) {
   std::unique_lock lock(mutex_);
-  const ProbeProgress progress{std::exchange(progress_.exchanges, {}), progress_.error};
+  const ProbeProgress progress{std::exchange(progress_.exchanges, {}), progress_.error,
+                               progress_.error.empty() && get_monotonic_ms() < start_deadline_ms_};
   lock.unlock();
   ProbePlan plan = monitor_.update(view, routes, progress, get_monotonic_ms());
   lock.lock();
@@ -73,6 +75,7 @@ void Prober::run_client(const std::stop_token& stop_token) {
   ProbeClient client(network, load_raw<uint64_t>(generate_secret().data()));
   std::string error;
   int64_t next_route_check_ms = 0;
+  bool has_plan = false;
   while (!stop_token.stop_requested()) {
     // Taken first, so that a reply which came while this thread was descheduled does not count as lost.
     const int64_t now_ms = get_monotonic_ms();
@@ -82,6 +85,7 @@ void Prober::run_client(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     std::ranges::move(client.take_exchanges(), std::back_inserter(progress_.exchanges));
     progress_.error = error;
+    if (has_plan) start_deadline_ms_ = 0;
     std::vector<ProbePlan> plans = std::exchange(plans_, {});
     lock.unlock();
     for (ProbePlan& plan : plans) {
@@ -91,6 +95,7 @@ void Prober::run_client(const std::stop_token& stop_token) {
       }
       network.set_next_hops(plan.next_hops);
       client.apply_plan(std::move(plan), now_ms);
+      has_plan = true;
     }
     sleep_ms(kClientTickMs);
   }

@@ -25,6 +25,7 @@ class Prober {
   std::mutex mutex_;
   std::vector<ProbePlan> plans_;
   ProbeProgress progress_;
+  int64_t start_deadline_ms_;  // 0 once the client has applied a plan
   std::jthread thread_;
 };
 
