@@ -24,7 +24,7 @@ inline void address_to_sender(uint8_t* frame) {
 
 class FrameQueue {
  public:
-  static constexpr uint32_t kBatchSize = 128;
+  static constexpr uint32_t kBatchSize = 256;
   static constexpr uint32_t kMaxHeldFrameCount = 2 * kBatchSize;
 
   FrameQueue(const DpdkPort& port, PortQueue queue) : port_id_(port.get_id()), queue_(queue) {}

@@ -1,7 +1,7 @@
 #include "filter/dpdk/worker.hpp"
 
+#include <bit>
 #include <cstring>
-#include <utility>
 
 #include "cookie/syn_ack.hpp"
 #include "filter/dpdk/idle_policy.hpp"
@@ -25,6 +25,34 @@ SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, Mac
 }
 
 }  // namespace
+
+// The packets of each address family are filtered apart, which fills the vector lanes.
+struct DpdkWorker::Batch {
+  Batch(std::span<rte_mbuf*> received_frames, QueueRole queue_role)
+      : frames(received_frames), role(queue_role) {}
+
+  // The passed frames in their order of arrival, and then the replies, which a full transmit ring thus drops
+  // first.
+  std::span<rte_mbuf*> list_output() {
+    uint32_t first = kBatchSize;
+    for (const uint64_t bits : passed_bits) first -= std::popcount(bits);
+    for (uint32_t chunk = 0, end = first; end != kBatchSize; ++chunk)
+      visit_bits(passed_bits[chunk], 64 * chunk, [&](uint32_t index) { output[end++] = frames[index]; });
+    return {output + first, output + output_end};
+  }
+
+  std::span<rte_mbuf*> frames;
+  QueueRole role;
+  // These two have IPv4 from index 0, and IPv6 from kBatchSize.
+  PacketView packets[2 * kBatchSize];
+  uint16_t frame_indexes[2 * kBatchSize];
+  size_t packet_counts[2]{};                // indexed by is_ipv4
+  uint64_t passed_bits[kBatchSize / 64]{};  // indexed like `frames`
+  rte_mbuf* output[2 * kBatchSize];         // replies from kBatchSize
+  uint32_t output_end = kBatchSize;
+  rte_mbuf* dropped[kBatchSize];
+  uint32_t dropped_count = 0;
+};
 
 DpdkWorker::DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys,
                        HostLink* host_link)
@@ -58,80 +86,86 @@ uint32_t DpdkWorker::serve_queue(FrameQueue& queue) {
   counters_.batches.add();
   // A full ring drops SYNs for free, whereas shedding one costs half of answering it.
   filter_.update_load(get_monotonic_ns(), {});
-  filter_frames(frames, queue.get_role());
-  transmit_frames(queue);
-  rte_pktmbuf_free_bulk(dropped_.frames, std::exchange(dropped_.count, 0));
+  const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
+  Batch batch(frames, queue.get_role());
+  sort_frames(batch);
+  filter_packets<true>(batch, keys);
+  filter_packets<false>(batch, keys);
+  transmit_frames(queue, batch.list_output());
+  if (batch.dropped_count != 0) rte_pktmbuf_free_bulk(batch.dropped, batch.dropped_count);
   return count;
 }
 
 uint32_t DpdkWorker::transmit_host_frames() {
   if (index_ != 0 || host_link_ == nullptr) return 0;
-  const uint32_t count = returned_.count = host_link_->take_frames(returned_.frames, kBatchSize);
-  transmit_frames(queues_.front());
+  rte_mbuf* frames[kBatchSize];
+  const uint32_t count = host_link_->take_frames(frames, kBatchSize);
+  transmit_frames(queues_.front(), {frames, count});
   return count;
 }
 
-// Each family is a batch of its own, which fills the vector lanes. A flow's frames keep their order.
-void DpdkWorker::filter_frames(std::span<rte_mbuf*> frames, QueueRole role) {
-  // IPv4 from index 0, and IPv6 from kBatchSize.
-  PacketView packets[2 * kBatchSize];
-  rte_mbuf* sorted_frames[2 * kBatchSize];
+void DpdkWorker::sort_frames(Batch& batch) {
+  const std::span<rte_mbuf*> frames = batch.frames;
+  const MacAddress mac_address = mac_address_;
   size_t ipv4_end = 0;
   size_t ipv6_end = kBatchSize;
-  const MacAddress mac_address = mac_address_;
-  for (rte_mbuf* frame : frames) {
+  for (size_t frame_index = 0; frame_index < frames.size(); ++frame_index) {
+    rte_mbuf* frame = frames[frame_index];
     const uint8_t* data = get_frame_data(frame);
     const uint32_t size = frame->data_len;
     const uint32_t ip_offset = find_own_packet(data, size, mac_address);
     if (ip_offset == 0) [[unlikely]] {
-      pass_to_host(frame, role);
+      pass_to_host(frame, batch.role);
       continue;
     }
+    // Has no branch on the family.
     const size_t is_ipv6 = data[ip_offset] >> 5 & 1;
-    const size_t index = is_ipv6 != 0 ? ipv6_end : ipv4_end;
+    const size_t index = ipv4_end ^ ((ipv4_end ^ ipv6_end) & (0 - is_ipv6));
     ipv6_end += is_ipv6;
     ipv4_end += is_ipv6 ^ 1;
-    sorted_frames[index] = frame;
-    packets[index] = {data + ip_offset, size - ip_offset};
+    batch.frame_indexes[index] = frame_index;
+    batch.packets[index] = {data + ip_offset, size - ip_offset};
   }
-  const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
-  filter_packets<true>({packets, ipv4_end}, sorted_frames, keys, role);
-  filter_packets<false>({packets + kBatchSize, ipv6_end - kBatchSize}, sorted_frames + kBatchSize, keys,
-                        role);
+  batch.packet_counts[true] = ipv4_end;
+  batch.packet_counts[false] = ipv6_end - kBatchSize;
 }
 
 template <bool kIsIpv4>
-void DpdkWorker::filter_packets(std::span<const PacketView> packets, rte_mbuf* const* frames,
-                                const LiveKeys& keys, QueueRole role) {
+void DpdkWorker::filter_packets(Batch& batch, const LiveKeys& keys) {
+  constexpr size_t kFirst = kIsIpv4 ? 0 : kBatchSize;
+  const std::span packets(batch.packets + kFirst, batch.packet_counts[kIsIpv4]);
   if (packets.empty()) return;
+  const uint16_t* frame_indexes = batch.frame_indexes + kFirst;
+  rte_mbuf* const* frames = batch.frames.data();
   const BatchResult& result = filter_.process_batch(packets, keys);
-  // Sessions' frames come first, so a full transmit ring drops replies before them.
-  rte_mbuf** returned_end = returned_.frames + returned_.count;
   for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
     const Outcome outcome = result.outcomes[index];
+    const uint16_t frame_index = frame_indexes[index];
     if (outcome == Outcome::kOtherTraffic && !is_for_service(packets[index])) {
-      pass_to_host(frames[index], role);
+      pass_to_host(frames[frame_index], batch.role);
     } else if (get_verdict(outcome) == Verdict::kPass) {
-      address_to_sender(get_frame_data(frames[index]));
-      *returned_end++ = frames[index];
+      address_to_sender(get_frame_data(frames[frame_index]));
+      batch.passed_bits[frame_index / 64] |= uint64_t{1} << frame_index % 64;
     } else {
-      dropped_.frames[dropped_.count++] = frames[index];
+      batch.dropped[batch.dropped_count++] = frames[frame_index];
     }
   }
+  rte_mbuf** output_end = batch.output + batch.output_end;
   visit_outcomes(result.outcomes, packets.size(), Outcome::kSynAnswered, [&](size_t index) {
     constexpr size_t kCopySize = (sizeof(SynAck<uint32_t, kIsIpv4>::words) + 15) / 16 * 16;
-    rte_mbuf* frame = frames[index];
+    rte_mbuf* frame = frames[frame_indexes[index]];
     uint8_t* data = get_frame_data(frame);
     const auto ip_offset = static_cast<uint32_t>(packets[index].data - data);
     frame->pkt_len = frame->data_len = ip_offset + result.reply_sizes[index];
     address_to_sender(data);
     std::memcpy(data + ip_offset, result.replies[index], kCopySize);
-    *returned_end++ = frame;
+    *output_end++ = frame;
   });
-  returned_.count = returned_end - returned_.frames;
+  batch.output_end = output_end - batch.output;
   if (result.shed_count == 0) return;
-  visit_outcomes(result.outcomes, packets.size(), Outcome::kShed,
-                 [&](uint32_t index) { dropped_.frames[dropped_.count++] = frames[index]; });
+  visit_outcomes(result.outcomes, packets.size(), Outcome::kShed, [&](uint32_t index) {
+    batch.dropped[batch.dropped_count++] = frames[frame_indexes[index]];
+  });
 }
 
 bool DpdkWorker::is_for_service(PacketView packet) const {
@@ -148,9 +182,8 @@ void DpdkWorker::pass_to_host(rte_mbuf* frame, QueueRole role) {
   rte_pktmbuf_free(frame);
 }
 
-void DpdkWorker::transmit_frames(FrameQueue& queue) {
-  counters_.transmit_drops.add(
-      queue.transmit_frames({returned_.frames, std::exchange(returned_.count, 0)}, prefetch_queue_));
+void DpdkWorker::transmit_frames(FrameQueue& queue, std::span<rte_mbuf*> frames) {
+  counters_.transmit_drops.add(queue.transmit_frames(frames, prefetch_queue_));
 }
 
 }  // namespace syntick

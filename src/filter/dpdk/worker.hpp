@@ -37,21 +37,18 @@ class alignas(64) DpdkWorker {
  private:
   static constexpr uint32_t kBatchSize = FrameQueue::kBatchSize;
 
-  struct FrameList {
-    rte_mbuf* frames[kBatchSize];
-    uint32_t count = 0;
-  };
+  // One batch on its way through the worker.
+  struct Batch;
 
   // Both return the number of frames.
   uint32_t serve_queue(FrameQueue& queue);
   uint32_t transmit_host_frames();
-  void filter_frames(std::span<rte_mbuf*> frames, QueueRole role);
+  void sort_frames(Batch& batch);
   template <bool kIsIpv4>
-  void filter_packets(std::span<const PacketView> packets, rte_mbuf* const* frames, const LiveKeys& keys,
-                      QueueRole role);
+  void filter_packets(Batch& batch, const LiveKeys& keys);
   bool is_for_service(PacketView packet) const;
   void pass_to_host(rte_mbuf* frame, QueueRole role);
-  void transmit_frames(FrameQueue& queue);
+  void transmit_frames(FrameQueue& queue, std::span<rte_mbuf*> frames);
 
   const uint16_t index_;
   const MacAddress mac_address_;
@@ -60,8 +57,6 @@ class alignas(64) DpdkWorker {
   HostLink* const host_link_;
   std::vector<FrameQueue> queues_;  // by priority
   PrefetchQueue prefetch_queue_;
-  FrameList returned_{};
-  FrameList dropped_{};
   DpdkCounters counters_;
 };
 
