@@ -1,8 +1,8 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, with the file names
-of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each bug that was fixed or attempted by itself, up to release 0.3.0. Many of those
-fixes were later deleted with their mechanism.
+of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each bug that was fixed or attempted by itself. Many fixes up to
+release 0.3.0 were later deleted with their mechanism.
 
 ## Cookies and keys
 

@@ -106,6 +106,7 @@ BPF set a request socket's ISN would remove them. No optimization was tried.
   the client and its NAT. Waiting for a common slot saved at most one such event for each command, where cookies have one every 70 s, so that wait went too.
 - **Open:** a missed activation (F2), a filter's second number for a handshake that keeps Linux's (F1), what a client without timestamps loses (G3), and the unlisted interface behind a rule against
   INVALID (G6). I had called these limits, and a model reviewer showed that 0.3.0 or stock Linux does better in most.
+  [Deferred accept](bugs/deferred-accept-keeps-linux-number.md) and [the unlisted interface](bugs/invalid-completion-on-unlisted-interface.md) were fixed later.
 - **The activation at a slot's end** keeps a rotation from adding another such event.
 - **The filter's table of known SYNs.** A late copy of a session's SYN hung 100 of 100 sessions behind a NAT even with the same number (prototype), and handshakes that keep Linux's number still need it on standby.
 
@@ -113,7 +114,7 @@ BPF set a request socket's ISN would remove them. No optimization was tried.
 
 Without timestamps, the cookie's lowest MSS stands for 536 to 1,219, and the reconstructed SYN had 536. The common rule `maxseg size 1-536 drop` thus hung a client with MSS 1,200.
 No node can know the true value, so that SYN now has the range's end if the client has SACK. Each choice fails somebody, and both cases are open (G4): the rule admits a client with SACK whose MSS
-is exactly 536, and hangs one without SACK in the range. A cookie profile for exactly 536 would fix both, and needs a new revision of the format.
+is exactly 536, and hangs one without SACK in the range. A cookie profile for exactly 536 would fix both, and needs a new revision of the format. [Declining SACK](bugs/smallest-mss-passes-ban.md) later fixed the first.
 
 ## A hold that outlasts Linux's socket
 

@@ -75,4 +75,13 @@ Real Linux clients pass both proofs, with `tcp_sack` on and off. No other TCP wa
 ## Without SACK and with a full table, in a guest
 
 The test of a reused tuple beside 65,536 held completions failed its 8 s limit in 2 of 3 runs in an emulated Linux 6.12 guest, both times on a busy machine. It passes on the host. The cause is not diagnosed.
-The guest now runs the row with SACK, as it did for 0.3.0, which needs neither the table nor the process. A review called that an eased test, so the case is known issue G9.
+The guest now runs the row with SACK, as it did for 0.3.0, which needs neither the table nor the process. A review called that an eased test, so the case was known issue G9.
+
+The held segments had one queue, by due time. A process that manages fewer than 20,000 submissions per second falls behind, and each of a proof's 13 rounds then waited for a pass over all
+65,536 entries. Challenged completions now have their own queue, and the two take turns, so that neither starves the other. The guest runs the row without SACK again.
+
+## A third path
+
+With direct return, replies that are routed by a mark and a dead default route, neither path reached the client (S31). Every third unanswered round now leaves by the interface of the old
+socket's cached route, with that socket's mark, and `bpf_redirect_neigh` looks up the gateway. `bpf_fib_lookup` would need no cached route, but fails unless the host forwards.
+The cached route may be stale, so it replaces neither path. It lacks a mark that netfilter sets, and that case remains.

@@ -13,3 +13,14 @@
   messages, so the others cannot wait for it. [Activating at once was worse](late-activation-changes-key-in-slot.md).
 - **Test:** `KeyringState.ActivatesWhenTheNamedSlotEndsOrElseThePresentOne`.
 - **Expected failure:** `test_loss_of_a_filter_that_reads_an_activation_one_slot_later`.
+
+## A second attempt (F2)
+
+| Option | Why it was not built |
+|---|---|
+| `stage` names the activation's slot, so that no second delivery is needed | A node that misses `stage` would then refuse the others' cookies. That fails every client, instead of those behind a NAT that repeat a SYN during a route change. |
+| `activate` names a later slot | Each slot of margin lengthens a rotation by 70 s, and a node that is cut off still differs. |
+| A server issues with the key that the filter's completions have | The filter's key may be retired, as in the second expected failure. A server would then issue cookies that no peer accepts. |
+| A node issues nothing while its source is unreachable | An outage of the source would end the protection. |
+
+Nodes that exchange no message cannot agree on a change that one of them has not received, so the row stays open.

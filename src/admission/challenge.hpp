@@ -129,8 +129,10 @@ class Challenge {
   // The first one, as a bare ACK. The timestamp of a later copy would inflate the first RTT sample.
   SYNTICK_INLINE const Segment& get_completion() const { return completion_; }
   SYNTICK_INLINE uint8_t get_plain_count() const { return plain_count_; }
-  // Changes after each round without an answer, for a server that has two ways to reach the client.
-  SYNTICK_INLINE bool uses_second_path() const { return unanswered_round_count_ % 2 != 0; }
+  // Changes after each round without an answer, for a server that has several ways to reach the client.
+  SYNTICK_INLINE uint32_t get_path_index(uint32_t path_count) const {
+    return unanswered_round_count_ % path_count;
+  }
 
  private:
   static constexpr uint32_t kMinEchoCount = 2;

@@ -42,10 +42,14 @@ void HeldSegmentTable::index_entry(const Pool& pool, HeldSegment& entry, int64_t
 }
 
 HeldSegment* HeldSegmentTable::pop_due_segment(int64_t now_ms) {
-  if (due_times_.empty() || due_times_.top().first > now_ms) return nullptr;
-  HeldSegment* segment = due_times_.top().second;
-  due_times_.pop();
-  return segment;
+  for (size_t count = 0; count < due_times_.size(); ++count) {
+    auto& queue = due_times_[++queue_index_ % due_times_.size()];
+    if (queue.empty() || queue.top().first > now_ms) continue;
+    HeldSegment* segment = queue.top().second;
+    queue.pop();
+    return segment;
+  }
+  return nullptr;
 }
 
 void HeldSegmentTable::erase_segment(HeldSegment& segment) {
@@ -58,7 +62,11 @@ void HeldSegmentTable::erase_segment(HeldSegment& segment) {
 }
 
 std::optional<int64_t> HeldSegmentTable::get_next_due_ms() const {
-  return due_times_.empty() ? std::nullopt : std::optional(due_times_.top().first);
+  std::optional<int64_t> due_ms;
+  for (const auto& queue : due_times_) {
+    if (!queue.empty() && (!due_ms || queue.top().first < *due_ms)) due_ms = queue.top().first;
+  }
+  return due_ms;
 }
 
 }  // namespace syntick

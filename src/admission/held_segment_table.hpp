@@ -1,6 +1,7 @@
 // Indexes held segments by tuple and by due time. Only the segments themselves outlive the process.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <queue>
@@ -29,7 +30,9 @@ class HeldSegmentTable {
 
   // The caller must schedule or erase the result.
   HeldSegment* pop_due_segment(int64_t now_ms);
-  void schedule_segment(HeldSegment& segment, int64_t due_ms) { due_times_.emplace(due_ms, &segment); }
+  void schedule_segment(HeldSegment& segment, int64_t due_ms) {
+    due_times_[segment.deferral.reason == Reason::kTupleInUse].emplace(due_ms, &segment);
+  }
   void erase_segment(HeldSegment& segment);
 
   std::optional<int64_t> get_next_due_ms() const;
@@ -57,7 +60,10 @@ class HeldSegmentTable {
   SipKey hash_key_;
   std::map<uint64_t, HeldSegment*> segments_;
   std::map<Reason, std::set<const HeldSegment*>> overflow_entries_;
-  std::priority_queue<DueTime, std::vector<DueTime>, std::greater<>> due_times_;
+  // The two queues take turns. A challenge needs many submissions in a row, and on a slow CPU each would
+  // otherwise wait for all overdue segments.
+  std::array<std::priority_queue<DueTime, std::vector<DueTime>, std::greater<>>, 2> due_times_;
+  size_t queue_index_ = 0;
 };
 
 }  // namespace syntick

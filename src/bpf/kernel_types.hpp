@@ -43,12 +43,16 @@ struct rtnl_link_ops {
   const char* kind;
 };
 struct net_device {
+  int ifindex;
   possible_net nd_net;
   nf_hook_entries* nf_hooks_ingress;
   const struct rtnl_link_ops* rtnl_link_ops;
   struct {
     list_head lower;
   } adj_list;
+};
+struct dst_entry {
+  net_device* dev;
 };
 struct netdev_adjacent {
   net_device* dev;
@@ -94,6 +98,7 @@ struct sock_reuseport {
 struct sock {
   sock_common __sk_common;  // NOLINT(bugprone-reserved-identifier)
   sock_reuseport* sk_reuseport_cb;
+  dst_entry* sk_dst_cache;
   xfrm_policy* sk_policy[2];
   uint32_t sk_ack_backlog, sk_max_ack_backlog, sk_mark;
   uint16_t sk_type;
@@ -108,6 +113,7 @@ struct inet_connection_sock {
 };
 struct request_sock {
   uint16_t mss;
+  uint8_t num_timeout : 7;
 };
 struct inet_request_sock {
   uint32_t ir_mark;

@@ -98,14 +98,17 @@ SYNTICK_INLINE SynOffer<uint32_t> get_offer(const Segment& syn) {
   return get_offer(syn.options, syn.flags, syn.flow.is_ipv4());
 }
 
-// `offer` without the options that the fleet declines.
+// `offer` without the options that its SYN-ACK declines.
 template <class Word>
 SYNTICK_INLINE SynOffer<Word> restrict_offer(SynOffer<Word> offer, const ServerOptions& server) {
-  if (server.disabled_options == 0) [[likely]]
-    return offer;
-  if (!server.offers(kTimestampsOption)) offer.has_timestamps = Word{};
-  if (!server.offers(kEcnOption)) offer.tcp_flags = broadcast<Word>(uint32_t{kSyn});
-  if (!server.offers(kWindowScalingOption)) offer.window_scale = broadcast<Word>(uint32_t{kNoWindowScale});
+  if (server.disabled_options != 0) [[unlikely]] {
+    if (!server.offers(kTimestampsOption)) offer.has_timestamps = Word{};
+    if (!server.offers(kEcnOption)) offer.tcp_flags = broadcast<Word>(uint32_t{kSyn});
+    if (!server.offers(kWindowScalingOption)) offer.window_scale = broadcast<Word>(uint32_t{kNoWindowScale});
+  }
+  // A common firewall rule bans exactly the lowest MSS. Without timestamps, SACK thus proves a higher one.
+  offer.sack_permitted =
+      ((offer.mss ^ kMinMssIpv4) | offer.has_timestamps) != 0 ? offer.sack_permitted : Word{};
   return offer;
 }
 
@@ -180,7 +183,7 @@ SYNTICK_INLINE bool make_syn_ack(const SlotKey& key, const Segment& syn, Segment
                    .window_scale = key.server.window_scale,
                    .has_mss = true,
                    .has_window_scale = cookie.profile_index >= kFirstScaledProfile,
-                   .sack_permitted = syn.options.sack_permitted,
+                   .sack_permitted = offer.sack_permitted != 0,
                    .has_timestamps = offer.has_timestamps != 0};
   return true;
 }

@@ -98,6 +98,19 @@ TEST_F(HeldCompletionTest, IsRetriedWhileTheAcceptQueueIsFullAndRefusedAtTheDead
   EXPECT_FALSE(handler->get_next_due_ms());
 }
 
+TEST_F(HeldCompletionTest, ChallengeAndOverdueCompletionsTakeTurns) {
+  constexpr int kCount = 100;
+  for (const Reason reason : {Reason::kServerFull, Reason::kTupleInUse}) {
+    for (int index = 0; index < kCount; ++index) defer_segment(draw_completion(), reason);
+    now_ms += 1000;  // the process has fallen behind
+  }
+  std::map<Reason, int> counts;
+  for (int index = 0; index < kCount; ++index)
+    ++counts[handler->get_held_completions().pop_due_segment(keys, now_ms).value_or(Deferral{}).reason];
+  EXPECT_EQ(counts[Reason::kTupleInUse], kCount / 2);
+  EXPECT_EQ(counts[Reason::kServerFull], kCount / 2);
+}
+
 TEST_F(HeldCompletionTest, IsRetriedOnlyAtTheDeadlineOnceItsClientHasSentData) {
   const Segment completion = draw_completion();
   for (const Segment& segment : {completion, add_data(completion), completion}) defer_segment(segment);

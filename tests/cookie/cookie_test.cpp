@@ -49,7 +49,9 @@ TEST(Cookie, RecoversOptionsExactlyOrSafely) {
     if (syn.options.has_timestamps || syn_ack.options.has_window_scale) {
       ASSERT_LE(offered_scale - handshake.client_window_scale, syn.options.has_timestamps ? 0U : 2U);
     }
-    ASSERT_EQ(handshake.sack_permitted, syn.options.sack_permitted);
+    const bool declines_sack = get_offer(syn).mss == kMinMssIpv4 && !syn.options.has_timestamps;
+    ASSERT_EQ(handshake.sack_permitted, syn.options.sack_permitted && !declines_sack);
+    ASSERT_EQ(syn_ack.options.sack_permitted, handshake.sack_permitted);
     ASSERT_EQ(handshake.has_timestamps, syn.options.has_timestamps);
     ASSERT_EQ(handshake.has_ecn, (syn_ack.flags & kEce) != 0);
     ASSERT_EQ(handshake.has_ecn, syn.options.has_timestamps && (syn.flags & (kEce | kCwr)) == (kEce | kCwr));

@@ -79,7 +79,11 @@ class FamilyVectors:
             key_name = "jumbo" if profile.mss_floor > 1440 and self.network.version == 6 else "default"
             syn = self.make_syn(has_timestamps, mss=profile.mss_floor + 3 * has_timestamps,
                                 window_scale=profile.window_scale, has_sack=profile.has_sack)
-            yield from generate_handshake(f"profile {index}, timestamps {has_timestamps}", syn, key_name)
+            name = f"profile {index}, timestamps {has_timestamps}"
+            if syn.mss == 536 and syn.has_sack:
+                yield from generate_handshake(f"{name}, SACK declined", syn, key_name)
+                syn = replace(syn, mss=537)
+            yield from generate_handshake(name, syn, key_name)
 
     def generate_offers(self):
         offers = {

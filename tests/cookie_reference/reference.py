@@ -165,6 +165,8 @@ def answer_syn(key, unix_time_ms, syn):
     client_mss = get_minimum_mss(syn) if syn.mss is None else syn.mss
     if client_mss < get_minimum_mss(syn):
         return None
+    if client_mss == 536 and syn.timestamps is None:
+        syn = replace(syn, has_sack=False)
     mss = min(client_mss, get_server_mss(key, syn))
     profile_index = select_profile(mss, syn)
     if profile_index == ANY_SCALE_PROFILE:

@@ -95,7 +95,9 @@ def test_a_reply_may_exceed_its_syn_at_any_frame_size(link, service):
                 frame = strip_padding(link.receive_frame())
                 return frame == link.make_frame(request_cookie(link, syn), tags, is_returned=True)
 
-            assert len(reply) == len(syn) + 4
+            # Over IPv4 such a SYN has an MSS of 536, so its options are declined.
+            is_declined = service == SERVICES[0] and ("WScale", 8) in options
+            assert len(reply) == len(syn) + (-4 if is_declined else 4)
             wait_until(has_equal_reply, "two replies in one slot")
 
 

@@ -33,6 +33,7 @@ struct RewrittenHandshake {
   uint8_t min_header_size;
   uint8_t max_header_size;
   RewriteState state;
+  bool has_invalid_completion;  // conntrack has met it, so it has bypassed the steering program
 
   // The numbers of the completion.
   SYNTICK_INLINE uint32_t get_sequence() const { return load_be32(header + 8); }

@@ -3,6 +3,7 @@
 #include "server/bpf/observers/netfilter.hpp"
 #include "server/abi/stage.hpp"
 #include "server/bpf/firewall/verdicts.hpp"
+#include "server/bpf/packet/rewritten_syns.hpp"
 
 namespace syntick::server {
 
@@ -53,8 +54,20 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_absorb(bpf_sk_lookup* lookup) {
 
 // Follows conntrack in PREROUTING. Later rules would count the SYN flags of the handshake's other segments.
 SYNTICK_BPF_SECTION("netfilter") int syntick_tracked(bpf_nf_ctx* context) {
-  const sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
-  return SYNTICK_READ_KERNEL(packet->tc_index) == kConntrackOnlyIndex ? kNetfilterDrop : kNetfilterAccept;
+  sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
+  if (SYNTICK_READ_KERNEL(packet->tc_index) == kConntrackOnlyIndex) return kNetfilterDrop;
+  // A rule may drop an invalid completion from an unlisted interface, so that Linux sends no RST for it.
+  Headers headers;
+  if (SYNTICK_READ_KERNEL(packet->_nfct) != 0 || SYNTICK_READ_KERNEL(packet->sk) != nullptr ||
+      !load_netfilter_headers(packet, headers, UINT32_MAX) || !headers.is_tcp ||
+      (headers.flags & (kSyn | kAck | kRst)) != kAck) [[likely]] {
+    return kNetfilterAccept;
+  }
+  RewrittenHandshake* entry = bpf::find_value(rewritten_syns, headers.flow);
+  if (entry != nullptr && entry->get_acknowledgement() == headers.acknowledgement &&
+      entry->is_in_window(headers.sequence))
+    entry->has_invalid_completion = true;
+  return kNetfilterAccept;
 }
 
 }  // namespace syntick::server

@@ -61,6 +61,10 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
   if (const Verdict verdict = find_peer_session(packet, socket->state == BPF_TCP_NEW_SYN_RECV);
       verdict != kLocal)
     return verdict;
+  if (socket->state == BPF_TCP_NEW_SYN_RECV) {
+    if (const Verdict verdict = defer_accept(packet, get_socket_address(socket)); verdict != kMayOpen)
+      return verdict;
+  }
   if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
     return steer_without_listener(packet, context);
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);

@@ -54,7 +54,7 @@ SynObserver::SynObserver(const BpfObject& steering_object, const SipKey& hash_ke
     : object_(get_netfilter_bpf_object()) {
   // The store keeps the earlier process's observer, which works until the steering program is replaced.
   for (int count = sd_listen_fds(true); count > 0; --count) close(SD_LISTEN_FDS_START + count - 1);
-  for (const char* name : {"syn_verdicts", "observer_socks"})
+  for (const char* name : {"syn_verdicts", "observer_socks", "rewritten_syns"})
     object_.reuse_map(name, steering_object.get_map_descriptor(name));
   declare_netfilter_programs(object_);
   object_.load();

@@ -42,10 +42,13 @@ constexpr int64_t kMaxKnownPortsTimeMs = 10;
 constexpr int64_t kMaxFirstScanTimeMs = 2000;
 constexpr int64_t kMaxScanTimeMs = 25;
 
+bool is_refusal(SelfTestResult result) {
+  return result == kRefused || result == kAckRefused || result == kNotTracked;
+}
+
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
-         result == kNotOpened || result == kSynNotObserved || result == kNotTracked || result == kRefused ||
-         result == kAckRefused || result == kConntrackFull;
+         result == kNotOpened || result == kSynNotObserved || result == kConntrackFull || is_refusal(result);
 }
 
 // What the steering program has done with the self-test's completions.
@@ -130,9 +133,9 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
       if (is_success(port.result) &&
           port.listener != Endpoint{service.service.address, port.translation.port})
         service.redirects[port.translation.port] = port.listener;
-      // A range's unused ports may be closed.
+      // A range's unused ports may be closed, which a full conntrack table hides.
       if (is_success(worst->result) && port.result != kUnknown && port.result != kNoListener &&
-          port.result != kRefused && !is_success(port.result))
+          port.result != kRefused && port.result != kConntrackFull && !is_success(port.result))
         worst = &port;
     };
     add_port(state.listening_port);
@@ -276,7 +279,7 @@ void SelfTest::test_listening_port(ServiceReport& service, const HostReport& rep
   test_port(make_target(service, service.listening_port, report, key), report, state.listening_port);
   const SelfTestResult result = state.listening_port.result;
   if (service.service.first_port == service.service.last_port ||
-      (result != kRefused && result != kAckRefused))
+      (result != kRefused && result != kAckRefused && result != kConntrackFull))
     return;
   const int64_t start_ms = get_boot_time_ms();
   for (const uint16_t port : list_ports()) {
@@ -328,8 +331,7 @@ void SelfTest::test_port(Target target, const HostReport& report, PortState& sta
   const bool was_table_full = is_conntrack_table_full();
   SelfTestResult result = test_service(target, report, state);
   // A refused host admits no cookie, so Linux would reset the completions that wait for room in the table.
-  if ((result == kRefused || result == kAckRefused || result == kNotTracked) &&
-      (was_table_full || is_conntrack_table_full())) {
+  if (is_refusal(result) && !is_refusal(state.result) && (was_table_full || is_conntrack_table_full())) {
     result = kConntrackFull;
     state.syn_control = {};
   }

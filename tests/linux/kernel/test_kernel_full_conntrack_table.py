@@ -3,16 +3,18 @@
 import pathlib
 import select
 import socket
+import time
 
 import pytest
 
 from drivers.guest import is_in_guest
 from support.admission_suite import GREETING
 from support.host_features import add_masquerading
-from support.kernel_host import SERVICES, receive_exactly
+from support.kernel_host import SERVICE_PORT, SERVICES, receive_exactly
 from support.processes import run_command
 from support.routed_host import ONLY_IN_GUEST, STATEFUL_FIREWALL, load_ruleset
 from support.waiting import wait_until
+from test_kernel_firewall import MASQUERADE, replace_ruleset
 
 pytestmark = [pytest.mark.root, *ONLY_IN_GUEST, pytest.mark.parametrize("mode", ["always"])]
 
@@ -71,3 +73,39 @@ def test_client_is_reset_if_the_table_stays_full(set_entry_limit, relayed_testbe
         client.settimeout(MAX_HOLD_TIME_S + 10)
         with pytest.raises(ConnectionResetError):
             client.recv(1)
+
+
+def fill_table_almost(testbed, set_entry_limit):
+    """To over 31/32, so that conntrack drops no packet."""
+    entry_count, free_count = 16_000, 400
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_udp_timeout", 3600)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for port in range(1, entry_count + 1):
+            sender.sendto(b"", ("127.0.0.1", port))
+    actual_count = int(pathlib.Path("/proc/sys/net/netfilter/nf_conntrack_count").read_text())
+    assert actual_count >= entry_count
+    set_entry_limit(actual_count + free_count)
+
+
+def test_almost_full_table_changes_no_verdict_on_a_closed_port(set_entry_limit, testbed):
+    """The first services are refused, and the others are ranges with closed ports that nothing uses."""
+    open_port = SERVICE_PORT + 1
+    ranges = [f"{service.rpartition(':')[0]}:{open_port}-{open_port + 2}" for service in SERVICES]
+    replace_ruleset(testbed, MASQUERADE + f"""
+      chain redirection {{ type nat hook prerouting priority dstnat; tcp dport 9 redirect to 10; }}
+      chain rules {{ type filter hook input priority 0
+        tcp dport {{ {SERVICE_PORT}, {open_port + 1}, {open_port + 2} }} drop; }};""")
+    for port in range(SERVICE_PORT, open_port + 2):
+        testbed.create_listener(port)
+    testbed.node = testbed.start_server(services=[*SERVICES, *ranges], wait_for_ready=False)
+
+    def has_only_refusals():
+        problems = testbed.get_problems()
+        return problems.count("refuse the self-test") == len(SERVICES) and "conntrack" not in problems
+
+    wait_until(has_only_refusals, "the refusals")
+    fill_table_almost(testbed, set_entry_limit)
+    testbed.create_listener(open_port + 2)
+    for _ in range(6):  # for several rounds of the self-test
+        time.sleep(1)
+        assert has_only_refusals(), testbed.get_problems()

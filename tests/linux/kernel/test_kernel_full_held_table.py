@@ -47,7 +47,8 @@ def start_with_full_table(testbed, pauses_process=False):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("has_sack, restarts", [(True, False), (False, False), (False, True)])
+@pytest.mark.parametrize("has_sack, restarts", [
+    (True, False), pytest.param(False, False, marks=pytest.mark.guest), (False, True)])
 def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, has_sack, restarts):
     def count_decisions(reason):
         return testbed.node.get_counters()["admission_decisions"][reason]

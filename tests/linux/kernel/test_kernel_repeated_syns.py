@@ -12,7 +12,7 @@ import pytest
 from harness.admin import parse_endpoint
 from harness.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import parametrize_trigger
+from support.linux_clients import SAVE_SYN
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
@@ -251,10 +251,14 @@ def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_pa
         relayed_testbed.remove_filter()
 
 
-@parametrize_trigger("defers_accept", SequenceMismatchError, "F1: the handshake keeps Linux's number")
+@pytest.mark.parametrize("options", [
+    pytest.param([], id="control"),
+    pytest.param([(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)], id="defers_accept"),
+    pytest.param([SAVE_SYN], id="saves_syn", marks=pytest.mark.xfail(
+        strict=True, raises=SequenceMismatchError, reason="F1: the handshake keeps Linux's number"))])
 @pytest.mark.parametrize("mode", ["auto"])
-def test_unannounced_insertion(relayed_testbed, defers_accept):
-    relayed_testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, defers_accept)])
+def test_unannounced_insertion(relayed_testbed, options):
+    relayed_testbed.start_application(options=options)
     relayed_testbed.start_syntick()
     relayed_testbed.start_filter()
     with check_repeated_syns(relayed_testbed):

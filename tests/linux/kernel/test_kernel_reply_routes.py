@@ -105,21 +105,26 @@ def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routin
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("has_direct_return", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="S31: neither path of a challenge reaches the client"))])
-def test_abandoned_connection_is_replaced_if_marked_replies_take_another_link(testbed, has_direct_return):
+@pytest.mark.parametrize("routing, has_direct_return, family_index", [
+    ("socket_mark", False, 0), ("socket_mark", True, 0), ("socket_mark", True, 1),
+    pytest.param("connection_mark", True, 0, marks=pytest.mark.xfail(
+        strict=True, raises=TimeoutError, reason="S31: no path of a challenge reaches the client"))])
+def test_abandoned_connection_is_replaced_if_marked_replies_take_another_link(
+        testbed, routing, has_direct_return, family_index):
     add_veth(testbed.server, "eth2", testbed.gateway, "eth2")
     configure_subnet(7, testbed.server, "eth2", testbed.gateway, "eth2", False)
     testbed.gateway.set_sysctl("net.ipv4.conf.eth2.rp_filter", 0)
-    start_routed_service(testbed, "socket_mark")
-    testbed.server.run_ip(f"route replace default via {get_subnet_addresses(7, 254)[0]} table {REPLY_TABLE}")
+    start_routed_service(testbed, routing)
+    service, gateway = SERVICES[family_index], get_subnet_addresses(7, 254)[family_index]
+    testbed.server.run_ip(f"route replace default via {gateway} table {REPLY_TABLE}")
     if has_direct_return:
-        load_ruleset(testbed.gateway, "table ip balancer { chain transit { type filter hook forward "
+        load_ruleset(testbed.gateway, "table inet balancer { chain transit { type filter hook forward "
                                       f"priority 0; iif {INTERFACE} drop; }}; }}")
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    client = testbed.connect(service, FIRST_CLIENT_PORT)
     check_echo(client)
     close_silently(client)
-    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT, timeout_s=5 if has_direct_return else TIMEOUT_S)
+    timeout_s = 5 if routing == "connection_mark" else TIMEOUT_S
+    testbed.request_echo(service, FIRST_CLIENT_PORT, timeout_s=timeout_s)
 
 
 @pytest.mark.slow

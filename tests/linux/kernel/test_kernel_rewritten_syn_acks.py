@@ -19,7 +19,7 @@ from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import (CLIENT_ADDRESSES, SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset)
-from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option
+from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option, get_payload
 from support.tunnel import LINUX_SYN_OPTIONS
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_discarded_handshakes import UNRELATED_NAT, count_sockets
@@ -63,7 +63,8 @@ def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel,
     tunnel = connect_tunnel(nodes.start_filter())
     for connector in connectors:
         for options, flags in [(LINUX_SYN_OPTIONS, "S"), (LINUX_SYN_OPTIONS, "SEC"), ((), "S"),
-                               (WINDOWS_SYN_OPTIONS, "SEC"), ((("MSS", 1300), ("WScale", 1)), "S")]:
+                               (WINDOWS_SYN_OPTIONS, "SEC"), ((("MSS", 1300), ("WScale", 1)), "S"),
+                               (WINDOWS_SYN_OPTIONS[1:], "S")]:
             syn = connector.make_syn(options=options, flags=flags)
             expected, connection = tunnel.exchange_packet(syn), connector.request_cookie(syn)
             actual = connection.syn_ack
@@ -77,11 +78,11 @@ def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel,
             connection.expect_echo(b"request")
 
 
-@pytest.mark.parametrize("feature", ["deferred_accept", "saved_syn", "fast_open", "small_mss"])
+@pytest.mark.parametrize("feature", ["long_deferred_accept", "saved_syn", "fast_open", "small_mss"])
 def test_linux_keeps_its_number_where_it_needs_it(host, connectors, nodes, connect_tunnel, feature):
     """Also in a retransmission, which has no option for Fast Open."""
     host.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
-    name, value = {"deferred_accept": (socket.TCP_DEFER_ACCEPT, 10), "saved_syn": SAVE_SYN[1:],
+    name, value = {"long_deferred_accept": (socket.TCP_DEFER_ACCEPT, 64), "saved_syn": SAVE_SYN[1:],
                    "fast_open": (socket.TCP_FASTOPEN, 10), "small_mss": (socket.TCP_MAXSEG, 500)}[feature]
     host.start_application(options=[(socket.IPPROTO_TCP, name, value)])
     host.start_server()
@@ -92,6 +93,43 @@ def test_linux_keeps_its_number_where_it_needs_it(host, connectors, nodes, conne
         assert connection.syn_ack[TCP].seq != tunnel.exchange_packet(syn)[TCP].seq
         assert connection.receive_segment()[TCP].seq == connection.syn_ack[TCP].seq
         connection.expect_echo(b"request")
+
+
+@pytest.mark.parametrize("firewall", [pytest.param("none", marks=pytest.mark.guest), "stateful", "nat"])
+def test_deferred_accept_has_the_cookie_and_waits_for_data(host, connectors, nodes, connect_tunnel, firewall):
+    for ruleset in FIREWALLS[firewall]:
+        load_ruleset(host.server, ruleset)
+    listener = host.create_listener(options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 63)])
+    listener.settimeout(TIMEOUT_S)
+    host.start_server()
+    tunnel = connect_tunnel(nodes.start_filter())
+    for count, connector in enumerate(connectors, 1):
+        syn = connector.make_syn()
+        connection = connector.request_cookie(syn)
+        assert connection.syn_ack[TCP].seq == tunnel.exchange_packet(syn)[TCP].seq
+        connection.send_segment()
+        wait_until(lambda: get_network_statistics(host.server)["TcpExtTCPDeferAcceptDrop"] == count,
+                   "Linux to defer the connection")
+        assert not select.select([listener], [], [], 0)[0]
+        connection.send_segment(b"request")
+        accepted = host.enter_context(listener.accept()[0])
+        accepted.settimeout(TIMEOUT_S)
+        accepted.sendall(receive_exactly(accepted, 7))
+        while not connection.received_bytes:
+            connection.received_bytes = get_payload(connector.server_link.receive_packet(connection.port))
+        assert connection.received_bytes == b"request"
+
+
+@pytest.mark.parametrize("mode", ["stock", "auto"])
+def test_deferred_accept_ends_for_a_silent_client(testbed):
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    testbed.start_application("greeting", options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 2)])
+    testbed.start_syntick()
+    start_s = time.monotonic()
+    for client in [testbed.connect(service, timeout_s=2 * TIMEOUT_S) for service in SERVICES]:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+        assert time.monotonic() - start_s >= 2
+        check_echo(client)
 
 
 @pytest.mark.slow
@@ -209,26 +247,24 @@ def test_ruleset_that_refuses_every_opening_fails_no_client(testbed):
 
 
 @in_auto_mode
-@parametrize_trigger("drops_invalid", BrokenPromiseError, "G6: the rule leaves no RST to recognize")
-def test_completion_on_an_unlisted_interface(relayed_testbed, drops_invalid):
-    testbed = relayed_testbed
+@pytest.mark.parametrize("defers_accept", [False, pytest.param(True, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("drops_invalid", [False, True])
+def test_completion_on_an_unlisted_interface(relayed_testbed, drops_invalid, defers_accept):
+    testbed, request = relayed_testbed, bytes(500)
     if drops_invalid:
         load_ruleset(testbed.server, STATEFUL_FIREWALL)
     add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
     configure_subnet(7, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
-    testbed.start_application()
+    testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30 * defers_accept)])
     testbed.start_syntick()
     testbed.relay.rule = drop_all_but_syns
-    clients = [testbed.connect(service, timeout_s=5) for service in SERVICES * 10]
+    clients = [testbed.connect(service, timeout_s=2 * TIMEOUT_S) for service in SERVICES * 10]
     routes = list(zip(SERVICE_ADDRESSES, get_subnet_addresses(7)))
     testbed.gateway.run_ip(*(f"route add {address} via {gateway}" for address, gateway in routes))
     testbed.relay.rule = lambda segment: 0
     for client in clients:
-        client.send(b"x")
-    try:
-        assert [client.recv(10) for client in clients] == [b"x"] * len(clients)
-    except TimeoutError as error:
-        raise BrokenPromiseError("a client hangs") from error
+        client.send(request)
+    assert [receive_exactly(client, len(request)) for client in clients] == [request] * len(clients)
 
 
 @in_auto_mode
@@ -318,11 +354,10 @@ def test_rule_against_a_small_mss_admits_a_client_without_timestamps(testbed):
     testbed.check_issuer([testbed.request_echo(SERVICES[0], options=[make_mss_option(1200)])])
 
 
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("has_sack, mss", [(0, 536), *(
-    pytest.param(*row, marks=pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                                               reason="G4: a cookie rounds 537 to 1219 down to 536"))
-    for row in [(1, 536), (0, 1200)])])
+@pytest.mark.parametrize("mode, has_sack, mss", [
+    ("always", 0, 536), ("always", 1, 536), ("always", 1, 537), ("filter", 1, 536),
+    pytest.param("always", 0, 1200, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="G4: a cookie rounds 537 to 1219 down to 536"))])
 def test_rule_against_a_small_mss_is_exact_without_timestamps(testbed, has_sack, mss):
     load_ruleset(testbed.server, SMALL_MSS_BAN)
     testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)
@@ -331,5 +366,5 @@ def test_rule_against_a_small_mss_is_exact_without_timestamps(testbed, has_sack,
     testbed.start_syntick()
     client = testbed.connect(SERVICES[0], options=[make_mss_option(mss)])
     client.send(b"x")
-    is_served = bool(select.select([client], [], [], 2)[0])
+    is_served = bool(select.select([client], [], [], TIMEOUT_S if has_sack and mss > 536 else 2)[0])
     check_promise(is_served == (mss > 536), f"{is_served=}")

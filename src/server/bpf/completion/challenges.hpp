@@ -27,10 +27,18 @@ SYNTICK_INLINE OldConnection describe_connection(const tcp_sock* socket) {
           SYNTICK_READ_KERNEL(socket->write_seq) + 2 * max_window};
 }
 
+// Of the socket's last segment. Netfilter may have routed that again.
+SYNTICK_INLINE SocketRoute get_cached_route(const tcp_sock* connection) {
+  const auto* socket = reinterpret_cast<const sock*>(connection);
+  const dst_entry* route = SYNTICK_READ_KERNEL(socket->sk_dst_cache);
+  const net_device* device = SYNTICK_READ_KERNEL(route->dev);  // a read through null gives 0
+  return {static_cast<uint32_t>(SYNTICK_READ_KERNEL(device->ifindex)), SYNTICK_READ_KERNEL(socket->sk_mark)};
+}
+
 SYNTICK_INLINE Verdict send_challenge(__sk_buff* packet, Scratch& scratch, const Challenge& challenge,
                                       bool has_nonce) {
   challenge.make_segment(has_nonce, scratch.output);
-  return send_reply(packet, serialize_output(true), challenge.uses_second_path() ? kSecondPath : kFirstPath);
+  return send_reply(packet, serialize_output(true), challenge.get_path_index(kPathCount));
 }
 
 // True if the current packet's client waits for the tuple of the scratch's `old_connection`.

@@ -166,6 +166,7 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
                        tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT;
   if (is_open) {
     scratch.old_connection = describe_connection(tracked);
+    scratch.old_route = {};
     if (const Verdict verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
   }
   const bool has_only_syn = has_entry && tracked.tcp_state == TCP_CONNTRACK_SYN_SENT;

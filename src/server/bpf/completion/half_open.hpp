@@ -11,17 +11,48 @@
 
 namespace syntick::server {
 
+// For the first ACK of a handshake. After a retransmission, it may answer either SYN-ACK.
+SYNTICK_INLINE void measure_rtt(RewrittenHandshake& entry, int64_t now_ms) {
+  constexpr int64_t kFirstRetransmissionMs = 1000;
+  const int64_t age_ms = now_ms - entry.time_ms;
+  if (entry.state == RewriteState::kSent && entry.rtt_ms == 0 && age_ms < kFirstRetransmissionMs)
+    entry.rtt_ms = age_ms + 1;
+}
+
+// For a segment that does not fit its half-open socket. Returns kMayOpen, unless it is a bare completion that
+// TCP_DEFER_ACCEPT ignores. Linux then gets it with its own number, and so repeats no SYN-ACK until the end.
+SYNTICK_BPF_FUNCTION Verdict defer_accept(__sk_buff* packet, uint64_t socket_address) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || !scratch->segment.is_completion_candidate() || !is_bare_ack(scratch->segment))
+    return kMayOpen;
+  const auto* request = SYNTICK_CAST_KERNEL(request_sock, reinterpret_cast<const void*>(socket_address));
+  const auto* listener =
+      SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(get_listener_address(request)));
+  const int32_t remaining_count =
+      get_deferred_timeout_count(listener) - SYNTICK_READ_BIT_FIELD(request, num_timeout);
+  const Segment& segment = scratch->segment;
+  RewrittenHandshake* entry = remaining_count > 0 ? find_rewritten_handshake(segment) : nullptr;
+  if (entry == nullptr || entry->state != RewriteState::kSent) return kMayOpen;
+  measure_rtt(*entry, read_boot_time_ms());
+  // The last timeout may precede this packet, which would then open a connection with the wrong number.
+  if (remaining_count == 1) return kDrop;
+  scratch->output = {.flow = segment.flow,
+                     .sequence = segment.sequence,
+                     .acknowledgement = entry->linux_sequence + 1,
+                     .flags = kAck};
+  scratch->output.window = segment.window;
+  return substitute_output(packet) ? kPass : kDrop;
+}
+
 // For the current packet, whose time and options are loaded. Sets the scratch's `is_rewritten`. Returns true,
 // and sets its handshake, if the packet answers this server's own SYN-ACK. That needs no key, so the
 // handshake outlasts a lease or a revocation, as Linux's would.
 SYNTICK_BPF_FUNCTION int load_rewritten_handshake(int is_half_open) {
-  constexpr int64_t kFirstRetransmissionMs = 1000;
   Scratch* scratch = find_value(scratch_map, 0);
   RewrittenHandshake* entry = scratch == nullptr ? nullptr : find_rewritten_handshake(scratch->segment);
   if (entry == nullptr) return false;
-  const int64_t age_ms = scratch->now_ms - entry->time_ms;
-  if (!is_half_open && age_ms > RewrittenHandshake::kLifetimeMs) return false;
-  if (entry->state == RewriteState::kSent && age_ms < kFirstRetransmissionMs) entry->rtt_ms = age_ms + 1;
+  if (!is_half_open && scratch->now_ms - entry->time_ms > RewrittenHandshake::kLifetimeMs) return false;
+  measure_rtt(*entry, scratch->now_ms);
   if (is_half_open) entry->time_ms = scratch->now_ms;
   entry->state = RewriteState::kAcknowledged;
   scratch->is_rewritten = true;
@@ -133,7 +164,7 @@ SYNTICK_BPF_FUNCTION Verdict complete_before_segment(__sk_buff* packet) {
   return substitute_output(packet) ? redirect_to_backlog(packet, Stage::kArrived) : kDrop;
 }
 
-// Turns an RST with kStrayResetIndex into the completion that it answers.
+// Turns a reply with kStrayResetIndex into the completion that it follows.
 SYNTICK_BPF_FUNCTION Verdict rebuild_completion(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;

@@ -167,10 +167,11 @@ SYNTICK_BPF_FUNCTION int is_reset_of_opening(__sk_buff* packet) {
 }
 
 // For an outgoing packet.
-SYNTICK_BPF_FUNCTION int is_reset_of_stray_completion(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION int follows_stray_completion(__sk_buff* packet) {
   HandshakeHeaders headers;
-  return load_handshake_headers(packet, headers) && !headers.is_quoted && headers.flags == kRst &&
-         take_stray_completion(headers.flow.get_reverse(), headers.sequence);
+  return load_handshake_headers(packet, headers) && !headers.is_quoted &&
+         (headers.flags == kRst || (headers.flags & kSyn) != 0) &&
+         take_stray_completion(headers.flow.get_reverse(), headers.sequence, headers.flags == kRst);
 }
 
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
@@ -178,12 +179,14 @@ SYNTICK_BPF_SECTION("tc") Verdict syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_socket_state(packet);
   // The steering program's own RSTs have arrived on an interface.
-  if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0) {
-    if (is_reset_of_opening(packet)) return kDrop;
-    if (is_reset_of_stray_completion(packet)) {
-      packet->tc_index = kStrayResetIndex;
-      return call_helper<BPF_FUNC_redirect, Verdict>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
-    }
+  const bool may_be_reset =
+      packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0;
+  if (may_be_reset && is_reset_of_opening(packet)) return kDrop;
+  const bpf_sock* socket = packet->sk;
+  const bool is_syn_ack = socket != nullptr && socket->state == BPF_TCP_NEW_SYN_RECV;
+  if ((may_be_reset || is_syn_ack) && follows_stray_completion(packet)) {
+    packet->tc_index = kStrayResetIndex;
+    return call_helper<BPF_FUNC_redirect, Verdict>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
   }
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;

@@ -23,7 +23,7 @@ SYNTICK_BPF_FUNCTION int reconstruct_segment(uint32_t sender, uint32_t flags) {
   output.options.has_window_scale = handshake.client_window_scale != kNoWindowScale;
   output.options.sack_permitted = handshake.sack_permitted;
   // Without an echo, the cookie's lowest MSS stands for a range, and a common rule drops only its first
-  // value. The stacks that announce that one mostly lack SACK.
+  // value. A SYN with that one gets no SACK (restrict_offer()).
   constexpr uint16_t kLowestRangeEnd = 1219;
   const bool is_rounded =
       handshake.client_mss == kMinMssIpv4 && handshake.syn_timestamp == 0 && handshake.sack_permitted;

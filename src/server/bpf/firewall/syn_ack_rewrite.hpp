@@ -8,12 +8,11 @@
 
 namespace syntick::server {
 
-// A connection that a cookie opens would ignore TCP_DEFER_ACCEPT and TCP_SAVE_SYN.
+// A connection that a cookie opens has no saved SYN, and a deferred one must open while its cookie is valid.
 SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
+  constexpr uint32_t kMaxDeferredTimeoutCount = 6;  // 63 s
   const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
-  const auto* connection = reinterpret_cast<const inet_connection_sock*>(listener);
-  return !can_take_cookies(listener) ||
-         SYNTICK_READ_KERNEL(connection->icsk_accept_queue.rskq_defer_accept) != 0 ||
+  return !can_take_cookies(listener) || get_deferred_timeout_count(listener) > kMaxDeferredTimeoutCount ||
          SYNTICK_READ_BIT_FIELD(listener, save_syn) != 0;
 }
 
@@ -98,11 +97,12 @@ SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flo
                                                uint64_t{difference}, uint64_t{0}) == 0;
 }
 
-// For Linux's RST with `sequence`. True, once, if it answers a completion that the steering program has not
-// seen, which therefore arrived on another interface.
-SYNTICK_INLINE bool take_stray_completion(const Flow& client_flow, uint32_t sequence) {
+// For Linux's RST or SYN-ACK with `sequence`. True, once, if it follows a completion that the steering
+// program has not seen, which therefore arrived on another interface.
+SYNTICK_INLINE bool take_stray_completion(const Flow& client_flow, uint32_t sequence, bool is_reset) {
   RewrittenHandshake* entry = find_value(rewritten_syns, client_flow);
-  if (entry == nullptr || entry->state != RewriteState::kSent || entry->get_acknowledgement() != sequence)
+  if (entry == nullptr || entry->state != RewriteState::kSent ||
+      !(is_reset ? entry->get_acknowledgement() == sequence : entry->has_invalid_completion))
     return false;
   entry->state = RewriteState::kAcknowledged;
   return true;

@@ -128,6 +128,11 @@ SYNTICK_INLINE uint32_t get_half_open_count(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(listener->inet_conn.icsk_accept_queue.qlen.counter);
 }
 
+// TCP_DEFER_ACCEPT: a bare ACK opens a connection only after this many timeouts of its SYN-ACK.
+SYNTICK_INLINE uint32_t get_deferred_timeout_count(const tcp_sock* listener) {
+  return SYNTICK_READ_KERNEL(listener->inet_conn.icsk_accept_queue.rskq_defer_accept);
+}
+
 struct Tuple {
   TupleState state;
   uint32_t reset_sequence;  // of an RST that removes this socket, unless it has received data since

@@ -22,6 +22,7 @@ inline constexpr uint32_t kMaxPacketSize = 128;
 struct Headers {
   Flow flow;
   uint32_t sequence;
+  uint32_t acknowledgement;
   uint16_t window;
   uint8_t flags;
   bool is_tcp;  // otherwise only the addresses are valid
@@ -35,6 +36,7 @@ SYNTICK_INLINE bool load_headers(auto load_bytes, Headers& headers) {
                                  const uint8_t* tcp) __attribute__((always_inline)) {
     headers = {{source, destination, load_be16(tcp), load_be16(tcp + 2)},
                load_be32(tcp + 4),
+               load_be32(tcp + 8),
                load_be16(tcp + 14),
                tcp[13],
                protocol == kProtocolTcp};
@@ -50,9 +52,10 @@ SYNTICK_INLINE bool load_headers(auto load_bytes, Headers& headers) {
                        bytes + kIpv6HeaderSize);
 }
 
-SYNTICK_INLINE bool load_netfilter_headers(sk_buff* packet, Headers& headers) {
+SYNTICK_INLINE bool load_netfilter_headers(sk_buff* packet, Headers& headers,
+                                           uint32_t max_size = kMaxPacketSize) {
   bpf_dynptr contents;
-  return SYNTICK_READ_KERNEL(packet->len) <= kMaxPacketSize &&
+  return SYNTICK_READ_KERNEL(packet->len) <= max_size &&
          bpf_dynptr_from_skb(reinterpret_cast<__sk_buff*>(packet), 0, &contents) == 0 &&
          load_headers(
              [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {

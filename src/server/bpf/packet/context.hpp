@@ -57,6 +57,11 @@ struct TrackedFlow {
   bool is_reply = false;  // the direction of the client's packets
 };
 
+struct SocketRoute {
+  uint32_t interface_index;  // 0 if unknown
+  uint32_t mark;
+};
+
 // Functions that the verifier checks by themselves take no pointers, so they exchange data here.
 struct Scratch : CachedEpoch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
@@ -93,6 +98,7 @@ struct Scratch : CachedEpoch {
   TrackedFlow tracked;
   Flow opening_flow;  // of a tracked opening ACK: after source NAT, which would detach its request socket
   OldConnection old_connection;
+  SocketRoute old_route;
   Deferral deferral;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
   Segment output;

@@ -193,8 +193,9 @@ SYNTICK_INLINE Verdict send_finished_output(__sk_buff* packet, const Context& co
 }
 
 // Only Linux knows the mark or the device that will route a connection's packets. So where the client's route
-// is in doubt, a reply has a second path: back to the neighbour that has delivered the client's packet.
-enum ReplyPaths : uint32_t { kFirstPath, kSecondPath, kBothPaths };
+// is in doubt, a reply has a second path: back to the neighbour that has delivered the client's packet. A
+// challenge has a third: the scratch's `old_route`.
+enum ReplyPaths : uint32_t { kFirstPath, kSecondPath, kOldSocketPath, kPathCount, kBothPaths };
 
 // Sends `size` output bytes to the current packet's source, instead of that packet. Returns the
 // verdict, which is kDrop if the client has no route.
@@ -210,6 +211,12 @@ SYNTICK_BPF_FUNCTION Verdict send_reply(__sk_buff* packet, uint32_t size, uint32
   const NextHop& next_hop = route.next_hop;
   const bool is_in_doubt =
       next_hop.is_ambiguous || next_hop.is_multipath || next_hop.interface_index != packet->ifindex;
+  const SocketRoute& old_route = context.scratch->old_route;
+  if (paths == kOldSocketPath && old_route.interface_index != 0 &&
+      (is_in_doubt || path.interface_index == 0) && !has_route_metadata(packet)) {
+    packet->mark = old_route.mark;
+    return redirect_packet({old_route.interface_index, {}});
+  }
   if (path.interface_index == 0 || (is_in_doubt && paths != kFirstPath)) {
     uint8_t addresses[3 * kMacAddressSize] = {};
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, addresses, 2 * kMacAddressSize);

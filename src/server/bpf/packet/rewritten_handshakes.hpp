@@ -4,13 +4,11 @@
 // Losing an entry is harmless: Linux's own number fits its half-open socket, and the cookie validates alone.
 #pragma once
 
-#include "server/abi/rewritten_handshake.hpp"
 #include "server/bpf/packet/context.hpp"
+#include "server/bpf/packet/rewritten_syns.hpp"
 
 namespace syntick::server {
 
-// By the client's flow on the wire. Cookies begin at 16,384 half-open sockets of a listener.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, Flow, RewrittenHandshake, 1 << 15> rewritten_syns{};
 SYNTICK_BPF_PERSISTENT(rewritten_syns);
 
 // An entry under construction, for which the stack has no room.

@@ -25,6 +25,12 @@ struct ReplyPath {
   Neighbour neighbour;       // without a family, Linux looks it up in its routes
 };
 
+// Before Linux 6.12.54, the route lookup of a redirect leaks what a tunnel or a switch port has attached.
+SYNTICK_INLINE bool has_route_metadata(__sk_buff* packet) {
+  const auto* buffer = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(packet));
+  return *__builtin_preserve_access_index(&buffer->_skb_refdst) != 0;
+}
+
 // Naming the neighbour saves a sixth of a SYN's cost, but only Linux's own lookup outlives the process and
 // tells a tunnel its remote address.
 SYNTICK_INLINE ReplyPath select_reply_path(__sk_buff* packet, const Scratch& scratch, const RouteTable& table,
@@ -32,9 +38,7 @@ SYNTICK_INLINE ReplyPath select_reply_path(__sk_buff* packet, const Scratch& scr
   const NextHop& next_hop = route.next_hop;
   if (route.gateway_mac_address != MacAddress{} && scratch.now_ms < table.expiry_ms) [[likely]]
     return {next_hop.interface_index, next_hop.gateway};
-  const auto* buffer = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(packet));
-  if (*__builtin_preserve_access_index(&buffer->_skb_refdst) == 0) return {next_hop.interface_index, {}};
-  // Before Linux 6.12.54, that lookup leaks the metadata that a tunnel or a switch port has attached.
+  if (!has_route_metadata(packet)) return {next_hop.interface_index, {}};
   if (!next_hop.is_ethernet) return {};
   return {next_hop.interface_index,
           next_hop.gateway.family != 0 ? next_hop.gateway : make_neighbour(scratch.segment.flow.source)};

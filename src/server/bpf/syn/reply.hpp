@@ -201,7 +201,7 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
       .client_mss = 0,
       .syn_timestamp = static_cast<uint16_t>((entry.syn_timestamp & kSynTimestampMask) | kSynTimestampFlag),
       .client_window_scale = static_cast<uint8_t>(is_scaled ? offer.window_scale : kNoWindowScale),
-      .sack_permitted = offer.sack_permitted != 0,
+      .sack_permitted = restrict_offer(offer, server).sack_permitted != 0,
       .has_timestamps = has_timestamps,
       .has_ecn = (entry.header[13] & kEce) != 0,
       .profile_index = 0,
