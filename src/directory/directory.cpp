@@ -139,7 +139,7 @@ void Directory::update_attachments(const Settings& settings) {
   routes_ = std::move(routes);
 }
 
-// Returns the time until the next one, which keeps listings at 1% of a core where it can.
+// Returns the time until the next one, which keeps listings at 0.5% of a core where it can.
 int64_t Directory::take_listing(const ServiceSet& services) {
   malloc_trim(0);  // the last listing and any snapshots have left megabytes
   const int64_t start_ms = get_monotonic_ms();
@@ -154,7 +154,7 @@ int64_t Directory::take_listing(const ServiceSet& services) {
   const std::scoped_lock lock(mutex_);
   listing_ = std::move(listing);
   moved_session_count_ = moved_count;
-  return std::clamp<int64_t>(100 * (get_monotonic_ms() - start_ms), 1000, 10'000);
+  return std::clamp<int64_t>(200 * (get_monotonic_ms() - start_ms), 1000, 20'000);
 }
 
 uint64_t Directory::count_moved_packets() const {
@@ -187,6 +187,7 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
   if (!routes) {
     exchange.reset();
     is_complete_ = false;
+    defect_ = Defect::kNone;
     return;
   }
   if (!exchange) exchange.emplace(*program_, now_ms);
@@ -203,6 +204,7 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
 
 void Directory::store_report(ExchangeReport report, int64_t owner_timeout_ms, int64_t now_ms) {
   is_complete_ = report.is_complete;
+  defect_ = report.defect;
   if ((report.is_publishing && have_all_answered(report.peers)) || now_ms - start_ms_ >= owner_timeout_ms)
     has_waited_ = true;
   const std::scoped_lock lock(mutex_);
@@ -223,6 +225,9 @@ std::vector<std::string> Directory::list_problems() const {
   for (const std::string& error : {host_error_, report_.error}) {
     if (!error.empty()) problems.push_back(error);
   }
+  if (report_.defect == Defect::kWrongClock)
+    problems.emplace_back(
+        "this server's clock differs from most peers' by more than max_clock_skew_s; set it");
   for (const auto& [owner, peer] : report_.peers) {
     if (auto problem = find_peer_problem(peer, routes_ ? routes_->find_interface_index(peer.endpoint) : 0))
       problems.push_back(std::move(*problem));

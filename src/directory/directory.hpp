@@ -36,6 +36,7 @@ class Directory {
   bool awaits_first_feeds() const { return has_peers_ && !has_waited_; }
   // True if the table has the sessions of every unexpired peer.
   bool is_complete() const { return is_complete_; }
+  Defect get_defect() const { return defect_; }
 
  private:
   struct Settings {
@@ -63,6 +64,7 @@ class Directory {
   const int64_t start_ms_ = get_monotonic_ms();
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> is_complete_ = false;
+  std::atomic<Defect> defect_ = Defect::kNone;
   std::atomic<bool> has_waited_ = false;
   std::atomic<int64_t> gap_time_ms_ = 0;
 

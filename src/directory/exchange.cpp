@@ -29,6 +29,7 @@ Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
                   return true;
                 }),
       publisher_(tls_, [this] { return sessions_.list_claims(); }),
+      start_ms_(now_ms),
       gap_time_ms_(now_ms),
       rotation_time_ms_(now_ms),
       lost_opening_count_(std::atomic_ref(state_.lost_opening_count).load()) {
@@ -44,6 +45,7 @@ void Exchange::set_keys(std::span<const BaseKey> keys, int64_t now_ms) {
   if (keys.empty() || std::ranges::equal(keys, keys_)) return;
   keys_.assign(keys.begin(), keys.end());
   tls_.set_keys(keys);
+  max_clock_skew_ms_ = keys.front().parameters.get_max_clock_skew_ms();
   retention_ms_ = 0;
   for (const BaseKey& key : keys)
     retention_ms_ = std::max<int64_t>(retention_ms_, kMaxLiveSlots * key.parameters.get_slot_length_ms());
@@ -80,6 +82,8 @@ bool Exchange::handle_sockets(int64_t now_ms) {
 }
 
 void Exchange::publish_changes(bool is_accepting, int64_t now_ms) {
+  const int64_t unix_offset_ms = get_unix_time_ms() - get_monotonic_ms();
+  update_defect(unix_offset_ms, now_ms);
   update_listener();
   update_tunnel_keys(now_ms);
   openings_.read_records();
@@ -87,7 +91,8 @@ void Exchange::publish_changes(bool is_accepting, int64_t now_ms) {
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
     const std::vector<Claim> changes = sessions_.take_changes();
-    publisher_.publish_changes(changes, {now_ms, is_accepting});
+    publisher_.publish_changes(
+        changes, {now_ms, is_accepting && !has_wrong_clock_, std::max<int64_t>(now_ms + unix_offset_ms, 0)});
     table_.store_claims(kSelf, changes, now_ms);
     if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
   }
@@ -101,6 +106,7 @@ ExchangeReport Exchange::make_report(int64_t now_ms) const {
   ExchangeReport report{.peers = subscriber_.get_peers(),
                         .entry_counts = {{kSelf, table_.get_entry_count(kSelf)}},
                         .error = listener_error_,
+                        .defect = defect_,
                         .is_publishing = !has_gap(),
                         .is_complete = now_ms - subscriber_.get_complete_until_ms(now_ms) < kMaxFeedLagMs,
                         .subscriber_count = publisher_.get_subscriber_count(),
@@ -111,6 +117,20 @@ ExchangeReport Exchange::make_report(int64_t now_ms) const {
     peer.ignores_queries = query_time_ms != 0 && now_ms - query_time_ms > kMaxFeedLagMs;
   }
   return report;
+}
+
+void Exchange::update_defect(int64_t unix_offset_ms, int64_t now_ms) {
+  constexpr int64_t kClockErrorMs =
+      500;  // of the comparison; a clock at the threshold must not flap the route
+  constexpr int64_t kKeyringLoadTimeMs = 3000;  // an ordinary restart withdraws nothing
+  const std::map<Owner, Peer>& peers = subscriber_.get_peers();
+  has_wrong_clock_ = is_clock_outvoted(peers, unix_offset_ms,
+                                       max_clock_skew_ms_ + (has_wrong_clock_ ? 1 : 2) * kClockErrorMs);
+  defect_ = Defect::kNone;
+  if (has_wrong_clock_ && state_.handoff_count != 0) defect_ = Defect::kWrongClock;
+  if (keys_.empty() && now_ms - start_ms_ >= kKeyringLoadTimeMs &&
+      probe_.has_accepting_peer(routes_.others, now_ms))
+    defect_ = Defect::kNoKeyring;
 }
 
 void Exchange::update_listener() try {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/ring_reader.hpp"
+#include "directory/acceptance_probe.hpp"
 #include "directory/arbiters.hpp"
 #include "directory/local_sessions.hpp"
 #include "directory/peer_routes.hpp"
@@ -16,10 +17,14 @@ struct Listing {
   int64_t start_ms;
 };
 
+// Why this server would reset a filter's clients, while a peer would serve them.
+enum class Defect : uint8_t { kNone, kNoKeyring, kWrongClock };
+
 struct ExchangeReport {
   std::map<Owner, Peer> peers;
   std::map<Owner, uint64_t> entry_counts;
   std::string error;  // why no feed is published
+  Defect defect = Defect::kNone;
   bool is_publishing = false;
   bool is_complete = false;
   size_t subscriber_count = 0;
@@ -46,6 +51,7 @@ class Exchange {
 
  private:
   bool has_gap() const { return listing_time_ms_ <= gap_time_ms_; }
+  void update_defect(int64_t unix_offset_ms, int64_t now_ms);
   void update_listener();
   void update_tunnel_keys(int64_t now_ms);
   void store_routes();
@@ -67,6 +73,11 @@ class Exchange {
   std::optional<Endpoint> listener_endpoint_;
   std::string listener_error_;
   int64_t retention_ms_ = INT32_MAX;
+  int64_t max_clock_skew_ms_ = 0;
+  AcceptanceProbe probe_;
+  bool has_wrong_clock_ = false;
+  Defect defect_ = Defect::kNone;
+  const int64_t start_ms_;
   int64_t gap_time_ms_;
   int64_t listing_time_ms_ = 0;
   int64_t rotation_time_ms_;

@@ -101,8 +101,9 @@ std::vector<Claim> parse_claims(BodyReader reader) {
 }
 
 Checkpoint parse_checkpoint(BodyReader reader) {
-  const Checkpoint checkpoint{reader.take_time_ms(), reader.take_bounded(1, "is_accepting", 1) != 0};
-  if (!reader.is_done()) throw FeedError("a checkpoint message has more than 9 bytes");
+  const Checkpoint checkpoint{reader.take_time_ms(), reader.take_bounded(1, "is_accepting", 1) != 0,
+                              reader.take_time_ms()};
+  if (!reader.is_done()) throw FeedError("a checkpoint message has more than 17 bytes");
   return checkpoint;
 }
 
@@ -143,6 +144,7 @@ void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
   append_message(output, kCheckpointType, [&](size_t) {
     append_integer(output, checkpoint.time_ms, 8);
     output.push_back(checkpoint.is_accepting);
+    append_integer(output, checkpoint.unix_time_ms, 8);
   });
 }
 

@@ -35,7 +35,8 @@ struct Hello {
 // All claims up to `time_ms` have been sent. The first one ends the snapshot.
 struct Checkpoint {
   int64_t time_ms;
-  bool is_accepting;  // the publisher takes completions that others hand off
+  bool is_accepting;         // the publisher takes completions that others hand off
+  int64_t unix_time_ms = 0;  // the publisher's wall clock at `time_ms`
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -48,6 +48,17 @@ bool have_all_answered(const std::map<Owner, Peer>& peers) {
   });
 }
 
+bool is_clock_outvoted(const std::map<Owner, Peer>& peers, int64_t unix_offset_ms,
+                       int64_t max_difference_ms) {
+  size_t counts[2] = {};  // of the clocks that are behind, and ahead
+  for (const auto& [owner, peer] : peers) {
+    const int64_t difference_ms = peer.unix_offset_ms - unix_offset_ms;
+    counts[difference_ms > 0] +=
+        peer.state == PeerState::kCurrent && std::abs(difference_ms) > max_difference_ms;
+  }
+  return 2 * std::ranges::max(counts) > peers.size() + 1;
+}
+
 std::optional<std::string> find_peer_problem(const Peer& peer, uint32_t interface_index) {
   const std::string name = format_endpoint(peer.endpoint);
   const std::string cause = peer.error.empty() ? "no message arrives" : peer.error;

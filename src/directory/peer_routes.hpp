@@ -27,6 +27,9 @@ PeerRoutes find_peer_routes(std::span<const Endpoint> peers);
 
 // True if each has a current feed, or refuses connections and so has no feed to wait for.
 bool have_all_answered(const std::map<Owner, Peer>& peers);
+// True if most of the fleet's wall clocks are further from this node's, all in one direction. So the median
+// one is never outvoted.
+bool is_clock_outvoted(const std::map<Owner, Peer>& peers, int64_t unix_offset_ms, int64_t max_difference_ms);
 // What keeps forwarding to `peer` from working, with the fix.
 std::optional<std::string> find_peer_problem(const Peer& peer, uint32_t interface_index);
 // What makes it slow, for clients that are told `mss`.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "directory/acceptance_probe.hpp"
+
 namespace syntick::directory {
 namespace {
 
@@ -45,6 +47,7 @@ bool FeedPublisher::handle_sockets(int64_t now_ms) {
 }
 
 void FeedPublisher::publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint) {
+  is_accepting_ = checkpoint.is_accepting;
   const auto chunk = std::make_shared<Bytes>();
   append_claims(*chunk, changes, checkpoint.time_ms);
   append_checkpoint(*chunk, checkpoint);
@@ -78,6 +81,7 @@ void FeedPublisher::accept_subscribers(int64_t now_ms) {
 void FeedPublisher::serve_subscriber(uint64_t id, int64_t now_ms) try {
   Subscriber& subscriber = subscribers_.at(id);
   if (handshake_ids_.contains(id)) {
+    if (answer_probe(subscriber.stream.get_socket(), is_accepting_)) return remove_subscriber(id);
     if (!subscriber.stream.continue_handshake()) return;
     if (subscriber.stream.has_retired_key()) return remove_subscriber(id);
     handshake_ids_.erase(id);

@@ -49,6 +49,7 @@ class FeedPublisher {
   std::function<std::vector<Claim>()> list_claims_;
   Poller poller_;
   FileDescriptor listener_;
+  bool is_accepting_ = false;
   ServerId server_id_ = 0;
   SipKey tunnel_key_{};
   std::map<uint64_t, Subscriber> subscribers_;

@@ -200,6 +200,7 @@ void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, in
     link.failure_count = 0;
   }
   peer.is_accepting = checkpoint.is_accepting;
+  peer.unix_offset_ms = checkpoint.unix_time_ms - checkpoint.time_ms - *connection.clock_offset_ms;
   if (connection.has_overflowed) return;
   peer.complete_until_ms = checkpoint.time_ms + *connection.clock_offset_ms - kMinDelayBoundMs;
   peer.error.clear();

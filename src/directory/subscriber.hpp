@@ -31,6 +31,7 @@ struct Peer {
   bool has_refused = false;       // its kernel has no listener
   int64_t complete_until_ms = 0;  // the table has all its sessions that were opened before this time
   bool is_accepting = false;
+  int64_t unix_offset_ms = 0;    // from this node's monotonic clock to its wall clock
   bool ignores_queries = false;  // only an ExchangeReport sets it
   // From its last connection, if there was one.
   std::optional<Hello> hello{};

@@ -42,10 +42,10 @@ TEST(MessagesTest, SurviveAnyDivisionOfTheStream) {
 TEST(MessagesTest, HaveTheDocumentedBytes) {
   Bytes stream;
   append_claims(stream, make_claims(0x102, 1, 0x100, true), 0x105);
-  append_checkpoint(stream, {0x106, true});
-  EXPECT_EQ(stream, (Bytes{2, 0, 25,  0, 0, 0, 0, 0, 0, 1,   5, 1, 240, 0,
-                           0, 1, 192, 0, 2, 1, 4, 2, 1, 187, 0, 0, 0,   5,  //
-                           3, 0, 9,   0, 0, 0, 0, 0, 0, 1,   6, 1}));
+  append_checkpoint(stream, {0x106, true, 0x207});
+  EXPECT_EQ(stream, (Bytes{2, 0, 25, 0,   0, 0, 0, 0, 0, 1, 5, 1, 240, 0, 0, 1, 192, 0, 2, 1,
+                           4, 2, 1,  187, 0, 0, 0, 5,  //
+                           3, 0, 17, 0,   0, 0, 0, 0, 0, 1, 6, 1, 0,   0, 0, 0, 0,   0, 2, 7}));
 }
 
 TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {
@@ -66,7 +66,7 @@ TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {
       {true, {2, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0, 4}, "flags 4"},
       {true, mapped_flow, "IPv4-mapped"},
       {true, {3, 0, 9, 0x80, 0, 0, 0, 0, 0, 0, 0, 0}, "time_ms 9223372036854775808"},
-      {true, {3, 0, 10, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, "more than 9 bytes"},
+      {true, {3, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, "more than 17 bytes"},
   };
   for (const auto& [has_hello, bytes, error] : cases) {
     Bytes stream;

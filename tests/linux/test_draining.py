@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from harness.clock import FakeClock
 from harness.launcher import Launcher
 from linux.router import EXAMPLE_DIRECTORY, start_bird
 from support.kernel_host import SERVICE_PORT, SERVICES, Application, check_echo, close_listener
@@ -214,6 +215,42 @@ def test_a_booted_server_waits_for_its_keyring_for_a_limited_time(lone_fleet, tm
     wait_until_announced(server, timeout_s=KEYRING_TIMEOUT_S + TIMEOUT_S)
     assert (time.monotonic() - start_s < KEYRING_TIMEOUT_S) == gets_keyring
     assert "the route is withdrawn" in server.run_syntick("server", "drain").stdout
+
+
+@pytest.mark.slow
+def test_a_server_with_a_wrong_clock_leaves_the_path_while_a_peer_takes_clients(create_fleet, tmp_path):
+    fleet = create_fleet()
+    fleet.options["announce_table"] = TABLE
+    server, *peers = fleet.servers
+    clock = FakeClock(tmp_path / "clock")
+    for member in fleet.servers:
+        member.start_daemon(clock.environment if member is server else None)
+    for member in fleet.servers:
+        wait_until_announced(member)
+    fleet.set_next_hops(server)
+    sessions = fleet.open_sessions(4)
+    clock.set_offset(300)
+    wait_until_announced(server, [])
+    assert "clock differs" in server.get_directory()["problems"][0]
+    fleet.set_next_hops(*peers)
+    check_sessions(sessions)
+    assert [list_announced(peer) for peer in peers] == [SERVICE_ADDRESSES] * 2
+    for peer in peers:
+        close_listener(peer.listener)
+    wait_until_announced(server)
+
+
+@pytest.mark.slow
+def test_a_server_without_a_keyring_leaves_the_path_while_a_peer_takes_clients(create_fleet, tmp_path):
+    fleet = create_fleet(server_count=2)
+    fleet.start_daemons(announce_table=TABLE)
+    server, peer = fleet.servers
+    wait_until_announced(server)
+    server.node.stop()
+    server.start_daemon(keyring=str(tmp_path / "missing.toml"))
+    wait_until_announced(server, [])
+    peer.run_syntick("server", "drain")
+    wait_until_announced(server, timeout_s=KEYRING_TIMEOUT_S + TIMEOUT_S)
 
 
 def test_a_table_of_linux_is_refused():

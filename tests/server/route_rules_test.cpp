@@ -33,6 +33,18 @@ TEST(RouteRules, DecidesEachSituation) {
       {"draining, with peers",
        {.is_announced = true, .is_draining = true, .has_peers = true, .has_listener = true},
        kWithdraw},
+      {"wrong clock",
+       {.is_announced = true, .has_peers = true, .has_listener = true, .has_wrong_clock = true},
+       kWithdraw},
+      {"booted with a wrong clock",
+       {.has_peers = true, .has_listener = true, .is_prepared = true, .has_wrong_clock = true},
+       kKeep},
+      {"no keyring",
+       {.is_announced = true, .has_peers = true, .has_listener = true, .lacks_keyring = true},
+       kWithdrawWithoutSessions},
+      {"booted without a keyring",
+       {.has_peers = true, .has_listener = true, .is_prepared = true, .lacks_keyring = true},
+       kAnnounceWithSessions},
       {"drained", {.is_draining = true, .has_listener = true, .is_prepared = true}, kKeep},
   };
   for (const auto& row : rows) EXPECT_EQ(decide_route(row.observations).action, row.expected) << row.name;

@@ -88,11 +88,11 @@ class PeerServer:
         options = self._fleet.options | options
         write_config(self.config_path, **{key: value for key, value in options.items() if value != []})
 
-    def start_daemon(self, **options):
+    def start_daemon(self, environment=None, **options):
         self.write_options(**options)
         with self.namespace.enter():
             self.node = self._fleet.nodes.start_command(SYNTICK, "server", "--config", self.config_path,
-                                                        wait_for_ready=False)
+                                                        environment=environment, wait_for_ready=False)
 
     def kill_daemon(self):
         self.node.stop(signal.SIGKILL)

@@ -93,13 +93,16 @@ uint32_t Announcer::update_routes(const Config& config, bool is_draining, int64_
     state.is_announced |= is_routed;
     const bool has_listener = std::ranges::count(listening_addresses, state.address) != 0;
     if (has_listener) state.listener_time_ms = now_ms;
-    apply_decision(decide_route({.is_announced = state.is_announced,
-                                 .is_draining = is_draining,
-                                 .has_peers = directory_.has_peers(),
-                                 .has_listener = has_listener,
-                                 .listener_absence_ms = now_ms - state.listener_time_ms,
-                                 .is_prepared = is_prepared_}),
-                   table, state);
+    apply_decision(
+        decide_route({.is_announced = state.is_announced,
+                      .is_draining = is_draining,
+                      .has_peers = directory_.has_peers(),
+                      .has_listener = has_listener,
+                      .listener_absence_ms = now_ms - state.listener_time_ms,
+                      .is_prepared = is_prepared_,
+                      .lacks_keyring = directory_.get_defect() == directory::Defect::kNoKeyring,
+                      .has_wrong_clock = directory_.get_defect() == directory::Defect::kWrongClock}),
+        table, state);
   }
   return std::ranges::count(addresses_, true, &AddressState::is_announced);
 }

@@ -18,6 +18,9 @@ struct RouteObservations {
   bool has_listener = false;
   int64_t listener_absence_ms = 0;
   bool is_prepared = false;  // it has the keyring and the directory, or has waited long enough for them
+  // Both are false unless a peer takes clients.
+  bool lacks_keyring = false;
+  bool has_wrong_clock = false;
 };
 
 enum class RouteAction : uint8_t {
@@ -33,7 +36,7 @@ struct RouteDecision {
   std::string_view reason{};
 };
 
-// Syntick's own health never withdraws a server: an unready one still serves as stock Linux does.
+// An unready server stays: it serves as stock Linux does, or hands off. One that validates no cookie cannot.
 constexpr RouteDecision decide_route(const RouteObservations& observations) {
   const bool has_peers = observations.has_peers;
   const RouteAction withdrawal = !observations.is_announced ? RouteAction::kKeep
@@ -45,8 +48,13 @@ constexpr RouteDecision decide_route(const RouteObservations& observations) {
       return {RouteAction::kKeep};
     return {withdrawal, "no service at this address has a listener"};
   }
+  if (observations.has_wrong_clock) return {withdrawal, "the clock is wrong"};
+  // Without the keyring, no peer knows its sessions.
+  if (observations.lacks_keyring && observations.is_announced)
+    return {RouteAction::kWithdrawWithoutSessions, "the server has no keyring"};
   if (observations.is_announced) return {RouteAction::kKeep};
-  if (observations.is_prepared) return {RouteAction::kAnnounce, "the application is listening"};
+  if (observations.is_prepared && !observations.lacks_keyring)
+    return {RouteAction::kAnnounce, "the application is listening"};
   return {RouteAction::kAnnounceWithSessions, "the application has sessions"};
 }
 
