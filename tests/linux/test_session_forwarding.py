@@ -821,6 +821,29 @@ def test_a_published_session_is_claimed_if_a_later_segment_overtakes_its_ack(pai
         check_sessions(sessions)
 
 
+def test_a_container_keeps_no_half_open_socket_of_a_handshake_that_a_peer_has_opened(pair):
+    """Its answer to the port's next SYN would miss the host's NAT, and keep that client out."""
+    def list_sockets(server):
+        return server.container.run_command("ss", "-Htn", "dport = :20000 or dport = :20001")
+
+    for server in pair.servers:
+        server.publish_port()
+        server.start_daemon()
+        server.start_container_daemon()
+    pair.wait_until_complete()
+    owner, forwarder = pair.servers
+    for _ in range(3):
+        sessions = [pair.connect(service, 20_000 + index) for index, service in enumerate(SERVICES)]
+        check_sessions(sessions)
+        assert list_sockets(forwarder) == ""
+        for session in sessions:
+            abort_session(session)
+        pair.wait_for_entries(forwarder, owner, 2)
+        wait_until(lambda: list_sockets(owner) == "", "the aborts")
+        pair.set_next_hops(forwarder)
+    assert [len(server.application.peers) for server in pair.servers] == [6, 0]
+
+
 @pytest.mark.parametrize("translation", [PeerServer.publish_port, PeerServer.redirect_port])
 def test_translated_sessions_move(pair, translation):
     for server in pair.servers:

@@ -244,7 +244,7 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
     if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
       context.cpu_counts = own_counts;
   }
-  scratch.is_rewritten = scratch.awaits_peers = false;
+  scratch.is_rewritten = scratch.awaits_peers = scratch.fits_half_open_entry = false;
   scratch.measured_rtt_ms = scratch.socket_mark = 0;
   const Verdict verdict = run_stage(packet, context);
   if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
@@ -268,7 +268,7 @@ SYNTICK_INLINE Verdict steer_packet(__sk_buff* packet) {
     if (clone_to_backlog(packet, stage)) return kDrop;
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
-  if (!is_untagged_unicast_ip(packet)) return kPass;
+  if (!is_untagged_unicast_ip(packet) || directory::is_marked_for_peer(packet)) return kPass;
   return Verdict{
       with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
                         [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); })};

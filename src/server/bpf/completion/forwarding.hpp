@@ -149,8 +149,13 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
   const bool has_entry = apply_to_entry(packet, kReadEntry);
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
     if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) {
+      scratch.fits_half_open_entry = true;
       if (const Verdict verdict = claim_translated_handshake(packet); verdict != kLocal) return verdict;
       record_completion(kAttempted);
+    } else if (tracked.tcp_state == TCP_CONNTRACK_CLOSE && (tracked.status & IPS_ASSURED) == 0) {
+      // release_half_open_socket() may have closed the entry of a handshake that a peer has opened.
+      if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
+      if (!may_reset_segment()) return kDrop;
     }
     return pass_to_listener(context);
   }

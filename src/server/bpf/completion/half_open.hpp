@@ -99,10 +99,11 @@ SYNTICK_BPF_FUNCTION Verdict release_half_open_socket(__sk_buff* packet) {
     clone_to_backlog(packet, static_cast<uint32_t>(Stage::kDeliver));
     return kPass;
   }
-  if (find_rewritten_handshake(segment) == nullptr ||
-      !clone_to_backlog(packet, static_cast<uint32_t>(Stage::kArrived)))
+  // The copy keeps the mark for the peer.
+  if ((!scratch->fits_half_open_entry && find_rewritten_handshake(segment) == nullptr) ||
+      call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) != 0)
     return kPass;
-  erase_rewritten_handshake(segment.flow);  // so the copy is forwarded
+  erase_rewritten_handshake(segment.flow);
   packet->tc_index = 0;
   call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
   scratch->output = {.flow = segment.flow, .sequence = segment.sequence, .flags = kRst};

@@ -85,10 +85,11 @@ struct Scratch : CachedEpoch {
   uint8_t link_header_size;
   uint8_t service_index;
   bool is_fragment;
-  bool is_self_test;   // false outside the steering program
-  bool is_rewritten;   // it completes a handshake that Linux has answered (rewritten_handshakes.hpp)
-  bool has_flow_lock;  // or has tried to take it
-  bool awaits_peers;   // it is a completion that another server may have opened
+  bool is_self_test;          // false outside the steering program
+  bool is_rewritten;          // it completes a handshake that Linux has answered (rewritten_handshakes.hpp)
+  bool has_flow_lock;         // or has tried to take it
+  bool awaits_peers;          // it is a completion that another server may have opened
+  bool fits_half_open_entry;  // so a listener behind this host's NAT has a half-open socket for it
   Stage stage;
   OpeningMethod opening_method;
   SynOffer<uint32_t> offer;
