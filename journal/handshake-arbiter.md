@@ -34,6 +34,15 @@ depends on nothing, and a wrong byte is worse than a round trip.
 - **Every completion is asked about at least once.** In the first version the wait for the feeds could use up the timeout, and a test served 1 of 8 replays again.
 - **The grant table** has 8-way buckets, in which concurrent insertions pick the same oldest slot, so one compare-and-swap decides. A BPF hash map would take eight times the memory.
 
+## Cost
+
+Three namespace servers on veth, on three cores of a busy machine, and 6,000 connections one after another. Two thirds had a remote arbiter. The time from `connect()` to `accept()`,
+as the median of three alternating runs, rose from 31.3 µs (30.8 to 31.7) to 36.2 µs (35.7 to 39.5). That is the CPU time of both servers and the router. A real network adds its round trip,
+which was not measured. The maps grew by 1.5 MiB.
+
+With a copy of each ACK sent to a second server, 30 clients opened 60 connections before, and 30 after. With 10% loss each way and a rehash every 0.25 s on average, 3 of 18,568
+clients timed out before and 0 of 19,221 after. That is one run each, and neither opened a connection twice, so it does not show the rare natural case.
+
 ## What else it closed
 
 - A moved handshake whose ACK was lost needed its request to reach one server twice. The process's repeat now opens it from one copy.

@@ -104,6 +104,23 @@ share fell to 20%.
 A capture also explained a test that failed one run in four. A host with a published port passed a segment to its container's half-open socket, which
 reset a session that a peer had opened 20 ms before. Only an established conntrack entry now exempts a segment from the wait.
 
+## A reused port on a published port
+
+10 of 17,631 such connections had taken over 3 s, undiagnosed. With 60 clients that each reuse one port, and a rehash every 0.5 s on average, it was 175 of 4,065, and 12 failed.
+A capture showed the cause. A host had forwarded the completion to the tuple's claimant, but only its *own* half-open sockets got the RST described above, and this one was the container's.
+It answered the next SYN with an ACK that conntrack called invalid and left untranslated, so the client's RST went to the container's private address.
+
+The container now gets the RST too: 0 of 15,988 took over 20 ms. That RST closes the conntrack entry, which the session's next segment still fits, so such an entry no longer skips the directory.
+
+## A server that validates no cookie
+
+Without a keyring or with a wrong clock, a server resets a filter's clients, and cannot hand them off either. It should leave the path, but never the whole fleet at once.
+
+- **The clock** is judged by a majority of the list, all on one side. The median clock is therefore never outvoted. In a fleet of two nobody can tell which is wrong.
+- **Without a keyring** a server reads no feed, so it cannot see whether anyone else serves. A TLS alert would prove that a peer has keys, but a draining peer has them too, and
+  draining the last such server would have left no route. So a peer that accepts handoffs answers an empty connection with one byte. Its own sessions are unknown to the peers, so it keeps
+  its route while it has any.
+
 ## Tried and removed
 
 A mask of the services for which each peer has a listener, to choose a handoff's target. A server that lacks a listener is unready anyway, so one bit does.

@@ -824,7 +824,7 @@ def test_a_published_session_is_claimed_if_a_later_segment_overtakes_its_ack(pai
 def test_a_container_keeps_no_half_open_socket_of_a_handshake_that_a_peer_has_opened(pair):
     """Its answer to the port's next SYN would miss the host's NAT, and keep that client out."""
     def list_sockets(server):
-        return server.container.run_command("ss", "-Htn", "dport = :20000 or dport = :20001")
+        return server.container.run_command("ss", "-Htn", "state", "connected", "dport < :20002")
 
     for server in pair.servers:
         server.publish_port()
@@ -908,7 +908,7 @@ def test_forwarding_survives_rotations(pair, tmp_path, is_forwarder_running):
     assert owner.count_packets("bad_tag") == 0
 
 
-def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_path):
+def test_check_and_status_name_a_missing_peer_a_small_mtu_and_a_stale_feed(create_fleet, tmp_path):
     fleet = create_fleet()
     server, peer, missing = fleet.servers
     fleet.router.run_ip(*(f"route add {address} dev {member.router_interface} mtu lock 1400"
@@ -921,12 +921,21 @@ def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_
         assert "\nsyntick_directory_problems 1\n" in server.node.request_path("/metrics").body
     inventory_path = tmp_path / "inventory.toml"
     write_inventory(inventory_path, [{"name": "server", "role": "server", "admin": server.node.admin}])
-    for arguments in (["check", "--host", server.config_path],
-                      ["status", "--keyring", fleet.keyring_path, "--inventory", inventory_path]):
+    commands = (["check", "--host", server.config_path],
+                ["status", "--keyring", fleet.keyring_path, "--inventory", inventory_path])
+    for arguments in commands:
         output = server.run_syntick(*arguments, expected_code=None).stdout
         assert f"peer {missing.addresses[0]}:{PEER_PORT} is missing" in output
         assert f"the path MTU to peer {peer.addresses[0]}:{PEER_PORT} is 1400" in output
     check_sessions(open_moved_sessions(fleet), 20_000)
+    peer.node.process.send_signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: server.get_peer(peer)["state"] == "stale", "a stale feed")
+        for arguments in commands:
+            output = server.run_syntick(*arguments, expected_code=None).stdout
+            assert f"the feed of peer {peer.addresses[0]}:{PEER_PORT} is stale" in output
+    finally:
+        peer.node.process.send_signal(signal.SIGCONT)
 
 
 def test_sessions_survive_a_filter_behind_a_hash_of_the_ingress_port(pair):
