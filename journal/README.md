@@ -87,6 +87,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [`watch` inserts the filters at a flood, with the commands of a restoration](auto-insertion.md)
 - [Polling 600 nodes](fleet-status.md)
 - [Naming floods on the node](flood-detection.md)
+- [One sample ring for flood reports and captures](flood-reports.md)
 - [Explaining real captures](explain.md)
 - [Node runtime, input files and build time](node-runtime.md)
 - [Packages and service privileges](packaging.md)

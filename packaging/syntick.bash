@@ -13,7 +13,7 @@ _syntick() {
       help=$("${command[@]}" --help 2>/dev/null)
     fi
   done
-  if [[ $previous == --exclude ]]; then
+  if [[ $previous == --exclude || ($previous == capture && $current != -*) ]]; then
     candidates=$(sed -nE "s/^\s*name\s*=\s*[\"']([[:alnum:].:_-]+)[\"'].*/\1/p" "$inventory" 2>/dev/null)
   elif [[ $previous == --interface ]]; then
     candidates=$(cd /sys/class/net && compgen -d | grep -x '[[:alnum:]._-]*')

@@ -57,6 +57,12 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	With the inventory's *auto_insert*, insert the filters at a flood and remove them afterwards.
 	It serves /metrics, by default on 127.0.0.1:9766. SIGHUP rereads the inventory. *syntick-watch.service* runs it.
 
+*floods*
+	Show the reports that *watch* has stored: each flood's times, peak, kinds, ports, sources and SYN layouts, and how the players fared.
+
+*capture* _node_ [*--output* _file_] [*--duration* _seconds_] [*--count* _n_]
+	Write a sample of the packet headers that a filter or server receives, as a pcap file.
+
 *keys init*, *keys show*
 	Create the keyring's master copy, or print its fingerprints.
 
@@ -84,6 +90,9 @@ _/var/lib/syntick_
 
 _/etc/syntick/master-keyring.toml_, _/etc/syntick/inventory.toml_
 	Read by the fleet commands on the operator's machine.
+
+_/etc/syntick/inventory.toml.floods_
+	The latest 100 flood reports.
 
 # EXIT STATUS
 

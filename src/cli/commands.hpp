@@ -15,6 +15,8 @@ void add_status_command(CLI::App& app);
 void add_insert_command(CLI::App& app);
 void add_remove_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
+void add_floods_command(CLI::App& app);
+void add_capture_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 
 }  // namespace syntick

@@ -25,11 +25,17 @@ void FleetFlags::add_keyring_flag(CLI::App& command) {
       ->capture_default_str();
 }
 
+CLI::Option* FleetFlags::add_inventory_flag(CLI::App& command) {
+  return command.add_option("--inventory", inventory_path, "List of the fleet's nodes")
+      ->type_name("FILE")
+      ->capture_default_str();
+}
+
 CLI::Option* FleetFlags::add_inventory_flags(CLI::App& command) {
-  CLI::Option* inventory = command.add_option("--inventory", inventory_path, "List of the fleet's nodes");
+  CLI::Option* inventory = add_inventory_flag(command);
   command.add_option("--exclude", excluded_names, "Go ahead without this node; repeatable")
       ->type_name("NODE");
-  return inventory->type_name("FILE")->capture_default_str();
+  return inventory;
 }
 
 void FleetFlags::add_json_flag(CLI::App& command) {

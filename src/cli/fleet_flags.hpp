@@ -15,7 +15,8 @@ struct FleetFlags {
   bool prints_json = false;
 
   void add_keyring_flag(CLI::App& command);
-  // Returns --inventory.
+  // Both return --inventory. The second adds --exclude too.
+  CLI::Option* add_inventory_flag(CLI::App& command);
   CLI::Option* add_inventory_flags(CLI::App& command);
   void add_json_flag(CLI::App& command);
 

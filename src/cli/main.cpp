@@ -31,6 +31,8 @@ void add_commands(CLI::App& app) {
   add_insert_command(app);
   add_remove_command(app);
   add_watch_command(app);
+  add_floods_command(app);
+  add_capture_command(app);
   add_explain_command(app);
   add_check_command(app, get_file_formats());
 }

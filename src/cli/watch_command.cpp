@@ -14,6 +14,8 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "fleet/probes/prober.hpp"
+#include "fleet/reports/flood_recorder.hpp"
+#include "fleet/reports/report_file.hpp"
 #include "fleet/rotation/republisher.hpp"
 #include "fleet/status/poller.hpp"
 #include "fleet/watch/watch_metrics.hpp"
@@ -95,6 +97,7 @@ class WatchService {
     republisher_.emplace(flags_.keyring_path, inventory);
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
+    recorder_.emplace(get_report_path(inventory));
     watch_.reset_nodes();
     watch_.set_auto_insertion(inventory.auto_removal_delay_ms);
     flow_safety_.reset();
@@ -183,6 +186,7 @@ class WatchService {
       metrics_.count_route_event(event);
       report_route_event(event);
     }
+    recorder_->update(view, routes, prober_->get_monitor(), watch_.list_floods());
     for (const std::string& name : decisions.idle_names) routes[name] = RouteState::kIdle;
     metrics_.record_poll(view, worker_->has_last_command_failed() ? std::nullopt : std::optional(routes),
                          prober_->get_monitor(), is_master_outdated_, get_unix_time_ms());
@@ -271,6 +275,7 @@ class WatchService {
   WatchMetrics metrics_;
   std::optional<HttpServer> http_server_;
   Watch watch_;
+  std::optional<FloodRecorder> recorder_;
   std::optional<FlowSafety> flow_safety_;
   FlowVerdicts flows_;
   bool is_cut_off_ = false;

@@ -29,6 +29,7 @@ class FilterDaemon final : public Daemon {
     const std::shared_ptr<FilterState> state = transport_->create_state(config_, policy_);
     for (uint32_t index = 0; index < config_.worker_count; ++index)
       filters_.emplace_back(config_.services, state).follow_services(service_updates_);
+    for (Filter& filter : filters_) filter.set_sample_ring(node.get_sample_ring());
     node.set_reload_handler([this, state](const ServiceSet& services) {
       service_updates_.store_value(transport_->set_services(services));
       policy_.apply_limits(*state);

@@ -63,6 +63,7 @@ void Filter::concentrate_shedding() {
 
 const BatchResult& Filter::process_batch(std::span<const PacketView> packets, const LiveKeys& keys) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
+  sampler_.sample_batch(packets, now_ns_);
   const bool is_selecting =
       state_->shares.is_selecting(shed_state_) && keys.count != 0 && !state_->standby.is_standing_by(now_ns_);
   if (is_selecting) {

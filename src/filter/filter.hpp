@@ -5,6 +5,7 @@
 #include "node/published.hpp"
 #include "probe/log.hpp"
 #include "responder/traffic_counter.hpp"
+#include "sample/batch_sampler.hpp"
 
 namespace syntick {
 
@@ -27,6 +28,7 @@ class Filter {
 
   // Recognizes probes, unless `log` is null. It must outlive the filter.
   void set_probe_log(ProbeLog* log) { probe_log_ = log; }
+  void set_sample_ring(SampleRing& ring) { sampler_.set_ring(ring); }
 
   // See Responder::set_prefetch_queue().
   void set_prefetch_queue(PrefetchQueue* queue) { responder_.set_prefetch_queue(queue); }
@@ -54,6 +56,7 @@ class Filter {
   const Published<ServiceSet>* service_updates_ = nullptr;
   uint64_t services_version_ = 0;
   ProbeLog* probe_log_ = nullptr;
+  BatchSampler sampler_;
   std::shared_ptr<FilterState> state_;
   QueueShedState shed_state_{};
   uint32_t deferred_shed_share_ = 0;

@@ -71,6 +71,7 @@ struct Node::Runtime {
     while ((entries[0].revents == 0 || handle_signal()) && entries[1].revents == 0) {
       http_server.serve_requests();
       const int64_t now_ms = get_monotonic_ms();
+      pages.get_sample_reporter().update_interval(now_ms);
       if (now_ms >= next_check_ms) {
         next_check_ms = now_ms + kCheckIntervalMs;
         if (workers.check_progress()) sd_notify(0, "WATCHDOG=1");
@@ -170,6 +171,10 @@ void Node::add_traffic_source(std::function<void(TrafficCounts&)> add_counts) {
 }
 
 void Node::set_probe_log(ProbeLog& log) { runtime_->pages.set_probe_log(log); }
+
+SampleRing& Node::get_sample_ring() { return runtime_->pages.get_sample_reporter().get_ring(); }
+
+void Node::set_sample_ring(SampleRing& ring) { runtime_->pages.get_sample_reporter().set_ring(ring); }
 
 void Node::drop_capabilities(std::vector<int> retained) {
   // Root may have been given a keyring or a configuration that another user owns.

@@ -22,6 +22,7 @@ namespace syntick {
 
 class KeyringWatcher;
 struct ProbeLog;
+struct SampleRing;
 
 // Construct it before any other thread starts, register everything, then call run. Callbacks other than
 // workers run on the thread that calls run, and only during it, so they may refer to objects that are
@@ -48,6 +49,9 @@ class Node {
   void add_traffic_source(std::function<void(TrafficCounts& totals)> add_counts);
   // Keeps the keys of `log` current, and reports its records in /status.
   void set_probe_log(ProbeLog& log);
+  // What /samples serves: the node's own ring, for user-space workers, unless a BPF program's is set.
+  SampleRing& get_sample_ring();
+  void set_sample_ring(SampleRing& ring);
   // Irreversibly drops all but the `retained` CAP_ constants. Call before run, so that every thread inherits
   // it.
   static void drop_capabilities(std::vector<int> retained);

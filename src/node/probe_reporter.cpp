@@ -1,7 +1,5 @@
 #include "node/probe_reporter.hpp"
 
-#include <openssl/hmac.h>
-
 #include <algorithm>
 
 #include <nlohmann/json.hpp>
@@ -26,14 +24,9 @@ void from_json(const nlohmann::json& json, ProbeReport& report) {
   if (!parse_hex(text, bytes)) throw std::invalid_argument("records is not a list of hexadecimal words");
 }
 
-// The input of a status MAC starts with a digit, so no status reply reveals this key.
 SipKey derive_probe_key(const StatusKey& key) {
-  constexpr uint8_t kPurpose[] = "probe";
-  Secret bytes{};
-  if (HMAC(EVP_sha256(), key.mac_key.data(), static_cast<int>(key.mac_key.size()), kPurpose, sizeof(kPurpose),
-           bytes.data(), nullptr) == nullptr) {
-    throw std::runtime_error("OpenSSL failed to compute HMAC-SHA256");
-  }
+  constexpr char kPurpose[] = "probe";
+  const Secret bytes = compute_hmac(key, {kPurpose, sizeof(kPurpose)});
   return {.low = load_raw<uint64_t>(bytes.data()), .high = load_raw<uint64_t>(bytes.data() + 8)};
 }
 

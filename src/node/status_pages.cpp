@@ -85,6 +85,7 @@ StatusPages::StatusPages(std::string role, const ServiceSet& services, KeyringWa
 
 void StatusPages::set_services(const ServiceSet& services) {
   flood_monitor_.set_services(services);
+  sample_reporter_.set_services(services);
   services_.clear();
   for (const Service& service : list_services(services)) services_.push_back(format_service(service));
 }
@@ -117,6 +118,7 @@ HttpResponse StatusPages::handle_request(const HttpRequest& request) {
   if (request.path == "/ready") return serve_ready();
   if (request.path == "/status") return serve_status(request);
   if (request.path == "/metrics") return serve_metrics();
+  if (request.path == "/samples") return serve_samples(request);
   if (const auto page = pages_.find(request.path); page != pages_.end()) return page->second(request);
   return {MHD_HTTP_NOT_FOUND, "not found; the paths are /ready, /status and /metrics\n"};
 }
@@ -146,6 +148,22 @@ HttpResponse StatusPages::serve_status(const HttpRequest& request) {
                                   sign_status(keyring.status_keys, {*nonce, admin_address, response.body}));
   }
   return response;
+}
+
+HttpResponse StatusPages::serve_samples(const HttpRequest& request) const {
+  const std::string_view nonce = request.find_query_parameter("nonce").value_or("");
+  const std::optional<uint64_t> first_index =
+      parse_index(request.find_query_parameter("first_index").value_or(""));
+  if (!is_valid_nonce(nonce) || !first_index)
+    return {MHD_HTTP_BAD_REQUEST, "nonce or first_index is missing or invalid; use `syntick capture`\n"};
+  const std::string_view fingerprints = request.find_query_parameter("keys").value_or("");
+  for (const StatusKey& key : keyring_watcher_.get_snapshot().status_keys) {
+    if (fingerprints.find(format_fingerprint(key.fingerprint)) == std::string_view::npos) continue;
+    const std::string admin_address = format_endpoint(request.get_server_endpoint());
+    const std::string body = encode_samples(sample_reporter_.read_samples(*first_index));
+    return {MHD_HTTP_OK, encrypt_reply(key, {nonce, admin_address, body}), "application/octet-stream"};
+  }
+  return {MHD_HTTP_FORBIDDEN, "this node has none of those keys\n"};
 }
 
 HttpResponse StatusPages::serve_metrics() {

@@ -1,4 +1,4 @@
-// The contents of /ready, /status and /metrics.
+// The contents of /ready, /status, /metrics and /samples.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 #include "node/http_server.hpp"
 #include "node/metrics.hpp"
 #include "node/probe_reporter.hpp"
+#include "node/sample_reporter.hpp"
 #include "packet/service_set.hpp"
 
 namespace syntick {
@@ -24,6 +25,7 @@ class StatusPages {
 
   MetricRegistry& get_metrics() { return metrics_; }
   FloodMonitor& get_flood_monitor() { return flood_monitor_; }
+  SampleReporter& get_sample_reporter() { return sample_reporter_; }
   void set_services(const ServiceSet& services);
   void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
   void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
@@ -41,6 +43,7 @@ class StatusPages {
   HttpResponse serve_ready() const;
   HttpResponse serve_status(const HttpRequest& request);
   HttpResponse serve_metrics();
+  HttpResponse serve_samples(const HttpRequest& request) const;
   nlohmann::json build_status(const KeyringReport& keyring) const;
   double get_uptime_seconds() const;
 
@@ -50,6 +53,7 @@ class StatusPages {
   int64_t start_monotonic_ms_;
   MetricRegistry metrics_;
   FloodMonitor flood_monitor_;
+  SampleReporter sample_reporter_;
   std::vector<ReadinessCheck> readiness_checks_;
   std::map<std::string, Section> sections_;
   std::map<std::string, HttpServer::Handler, std::less<>> pages_;  // by path

@@ -14,6 +14,8 @@ import pytest
 from scapy.layers.inet import TCP
 
 from harness.frames import accept_xdp_frames
+from support.background import repeat_in_background
+from support.capture import explain_capture
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.known_issues import check_promise
@@ -227,6 +229,17 @@ def test_frames_that_are_dropped_on_purpose_are_no_loss(link):
             link.send_frame(frame)
         assert get_problems(node) == ""
         time.sleep(0.01)
+
+
+@pytest.mark.parametrize("service, tags", zip(NodeLauncher.SERVICES, [b"", TOO_MANY_TAGS[:8]]),
+                         ids=["ipv4", "ipv6_with_tags"])
+def test_a_capture_shows_the_syns_as_they_arrived(link, keyring_path, tmp_path, service, tags):
+    node = link.start_filter()
+    frames = [link.make_frame(make_syn(endpoint), tags) for endpoint in (service, "192.0.2.99:22")]
+    with repeat_in_background(lambda: list(map(link.send_frame, frames)), 0.01):
+        packets = explain_capture(node, keyring_path, tmp_path, [service], 20)
+    assert [(packet["destination"], packet["reason"]) for packet in packets] == [
+        (service, "syn_answered")] * 20
 
 
 def test_a_new_mac_address_is_followed(link):

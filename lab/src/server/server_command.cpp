@@ -1,4 +1,5 @@
 #include "server/server_command.hpp"
+#include "sample/batch_sampler.hpp"
 
 #include <fmt/core.h>
 
@@ -60,9 +61,10 @@ void add_server_metrics(MetricRegistry& metrics, const SimulatedServer& server) 
 
 class ServerWorker final : PacketSink {
  public:
-  ServerWorker(const ServerConfig& config, TunnelPort& port, ProbeLog& probe_log)
+  ServerWorker(const ServerConfig& config, TunnelPort& port, ProbeLog& probe_log, SampleRing& sample_ring)
       : port_(port), server_(config, *this, get_monotonic_ms()) {
     server_.set_probe_log(&probe_log);
+    sampler_.set_ring(sample_ring);
   }
 
   void run(WorkerContext& context, KeyReader keys) {
@@ -90,6 +92,7 @@ class ServerWorker final : PacketSink {
       server_.set_services(*services);
     server_.update_load(now_ns, port_.get_reader().measure_queue(now_ns));
     while (const TunnelBatch* batch = port_.read_batch()) {
+      sampler_.sample_batch(batch->packets, static_cast<uint64_t>(now_ns));
       const BatchResult& result =
           server_.process_batch(batch->packets, batch->peer, keys, now_ns / kNanosecondsPerMillisecond);
       if (result.reply_count == 0) continue;
@@ -104,6 +107,7 @@ class ServerWorker final : PacketSink {
   void send_packet(const Endpoint& peer, PacketView packet) override { port_.write_packet(peer, packet); }
 
   TunnelPort& port_;
+  BatchSampler sampler_;
   SimulatedServer server_;
   Published<ServiceSet> service_updates_;
   uint64_t services_version_ = 0;
@@ -135,7 +139,7 @@ class ServerDaemon final : public Daemon {
     config_.services = node_config_.services;
     config_.admission.deferral_handler.hash_key = generate_random_key();
     node.set_probe_log(*probe_log);
-    ServerWorker worker(config_, listener_.get_port(0), *probe_log);
+    ServerWorker worker(config_, listener_.get_port(0), *probe_log, node.get_sample_ring());
     add_server_metrics(node.get_metrics(), worker.get_server());
     node.add_traffic_source(
         [&](TrafficCounts& totals) { worker.get_server().get_counters().traffic.add_to_totals(totals); });

@@ -33,6 +33,7 @@ struct alignas(64) XdpCpuState {
   OverloadController overload;
   uint64_t sampled_syn_count;  // as of the last sample of `backlog`
   bool is_shedding_enabled;
+  uint32_t sample_phase;
   QueueShedState shed_state;
   TokenBucket validation_bucket;
   uint64_t sample_weight;  // completion candidates since the last one that was validated

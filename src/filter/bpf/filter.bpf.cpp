@@ -5,6 +5,7 @@
 #include "filter/bpf/classification.hpp"
 #include "filter/bpf/load.hpp"
 #include "lease/load_epoch.hpp"
+#include "sample/bpf.hpp"
 #include "xdp/bpf/general_syn.hpp"
 
 namespace syntick::bpf {
@@ -175,6 +176,8 @@ SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
     start_tick(get_words(*state.cpu), jiffies);
   if (state.cpu->backlog.count_frame()) [[unlikely]]
     time_frame(get_words(*state.cpu));
+  if (is_sample_due(SampleRing::advance_phase(state.cpu->sample_phase))) [[unlikely]]
+    write_xdp_sample(context);
   keep_on_stack(state);
   xdp_action action = try_fast_path(state);
   discard_loaded_values();

@@ -45,6 +45,7 @@ FilterProgram::FilterProgram(int previous_program)
   cpu_states_ = std::static_pointer_cast<XdpCpuState>(
       map_bpf_array(object_.get_map_descriptor(kCpuStatesMapName), cpu_count_ * sizeof(XdpCpuState)));
   probe_log_ = object_.map_value<ProbeLog>("probe_log");
+  sample_ring_ = object_.map_value<SampleRing>("sample_ring");
   services_ = object_.map_value<XdpServices>(".bss");
 }
 

@@ -7,6 +7,7 @@
 #include "bpf/object.hpp"
 #include "filter/bpf/abi.hpp"
 #include "probe/log.hpp"
+#include "sample/ring.hpp"
 
 namespace syntick {
 
@@ -26,6 +27,7 @@ class FilterProgram {
   const std::shared_ptr<FilterState>& get_filter_state() const { return state_; }
   KeyLeases& get_lease() const { return *lease_; }
   ProbeLog& get_probe_log() const { return *probe_log_; }
+  SampleRing& get_sample_ring() const { return *sample_ring_; }
   bool is_lease_reused() const { return is_lease_reused_; }
   // Takes effect atomically.
   void set_services(const ServiceSet& services);
@@ -49,6 +51,7 @@ class FilterProgram {
   std::shared_ptr<FilterState> state_;
   std::shared_ptr<XdpCpuState> cpu_states_;
   std::shared_ptr<ProbeLog> probe_log_;
+  std::shared_ptr<SampleRing> sample_ring_;
   std::shared_ptr<XdpServices> services_;
 
   // As of the last update_offered_rates().

@@ -89,6 +89,7 @@ class XdpTransport final : public FilterTransport {
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
     node.set_probe_log(program_->get_probe_log());
+    node.set_sample_ring(program_->get_sample_ring());
     node.add_admin_page("/relay", [this](const HttpRequest& request) {
       return relay_->handle_request(request, monitor_->get_report().topology.list_links());
     });

@@ -37,6 +37,7 @@ class Watch {
   void set_recorded_routes(RouteStates routes) { recorded_routes_ = std::move(routes); }
   // Turns `auto_insert` on, or off if `quiet_ms` is empty.
   void set_auto_insertion(std::optional<int64_t> quiet_ms);
+  std::vector<Flood> list_floods() const { return flood_tracker_.list_floods(); }
 
  private:
   struct FilterRecord {

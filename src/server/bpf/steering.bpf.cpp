@@ -2,6 +2,7 @@
 // interfaces, and `syntick_inject` on the TAP device through which the process submits segments.
 #include <linux/if_packet.h>
 
+#include "sample/bpf.hpp"
 #include "server/bpf/completion/admission.hpp"
 #include "server/bpf/completion/forwarding.hpp"
 #include "server/bpf/completion/nat.hpp"
@@ -224,6 +225,7 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   const ServiceMatch match =
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
   scratch.service_index = match.index;
+  if (match.has_address && !has_stage(packet)) bpf::sample_tc_packet(packet, scratch.link_header_size);
   if (!match.is_service) {
     if (match.has_address && scratch.segment.is_syn() && packet->pkt_type == PACKET_HOST)
       context.count_packet(TrafficKind::kOtherPort);

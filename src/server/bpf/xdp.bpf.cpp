@@ -1,5 +1,6 @@
 // The XDP program of `syntick server --xdp` (docs/server-floods.md). It shares the tc program's maps, and
 // during a flood takes that program's decisions on forged packets. Every other frame passes unchanged.
+#include "sample/bpf.hpp"
 #include "server/bpf/packet/scratch_lock.hpp"
 #include "server/bpf/xdp/segments.hpp"
 #include "server/bpf/xdp/syns.hpp"
@@ -72,8 +73,12 @@ SYNTICK_INLINE int handle_frame(xdp_md* frame) {
 SYNTICK_BPF_SECTION("xdp.frags") int syntick_server(xdp_md* frame) {
   return with_scratch_lock(
       [frame]() __attribute__((always_inline)) {
-        const int action = handle_frame(frame);
-        return action == kSynDeferred ? answer_deferred_syn(frame) : action;
+        // Before a reply overwrites the frame.
+        const int sample_position = bpf::is_random_sample_due() ? bpf::write_xdp_sample(frame) : -1;
+        int action = handle_frame(frame);
+        if (action == kSynDeferred) action = answer_deferred_syn(frame);
+        if (sample_position >= 0 && action == XDP_PASS) bpf::discard_sample(sample_position);
+        return action;
       },
       []() __attribute__((always_inline)) { return XDP_PASS; });
 }

@@ -13,6 +13,7 @@ constexpr int64_t kMaxPollIntervalNs = 50 * kNanosecondsPerMillisecond;
 SynPath::SynPath(Node& node, const std::vector<Interface>& interfaces, const Programs& programs,
                  bool uses_xdp)
     : probe_log_(programs.get_object().map_value<ProbeLog>("probe_log")),
+      sample_ring_(programs.get_object().map_value<SampleRing>("sample_ring")),
       floods_(programs.get_object().map_value<FloodState>("flood_state")),
       neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
       overload_monitor_(interfaces, programs, *floods_) {
@@ -26,6 +27,7 @@ SynPath::SynPath(Node& node, const std::vector<Interface>& interfaces, const Pro
   report_xdp_fronts(node, xdp_fronts_);
   mark_all_tuples(*floods_);
   node.set_probe_log(*probe_log_);
+  node.set_sample_ring(*sample_ring_);
   node.add_worker("replies", [this](WorkerContext& context) { run(context); });
   node.add_worker("tuples", [this](WorkerContext& context) { maintain_tuple_bitmap(*floods_, context); });
 }

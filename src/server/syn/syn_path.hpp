@@ -3,6 +3,7 @@
 
 #include "node/node.hpp"
 #include "probe/log.hpp"
+#include "sample/ring.hpp"
 #include "server/loader/programs.hpp"
 #include "server/syn/neighbours.hpp"
 #include "server/syn/overload_monitor.hpp"
@@ -21,6 +22,7 @@ class SynPath {
   void run(WorkerContext& context);
 
   std::shared_ptr<ProbeLog> probe_log_;
+  std::shared_ptr<SampleRing> sample_ring_;
   std::shared_ptr<FloodState> floods_;
   NeighbourMonitor neighbour_monitor_;
   OverloadMonitor overload_monitor_;

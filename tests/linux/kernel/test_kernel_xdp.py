@@ -19,6 +19,7 @@ from harness.admin import parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.namespace import add_veth
 from support.background import repeat_in_background
+from support.capture import explain_capture
 from support.foreign_programs import attach_xdp_program
 from support.kernel_host import (ETH_P_ALL, GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application,
                                  check_echo, close_listener, get_family)
@@ -121,6 +122,16 @@ def test_xdp_answers_only_during_a_flood(testbed):
     assert get_frame_count(testbed) == 0
     with run_flood_on_xdp(testbed):
         assert all(run_clients(lambda service, _: testbed.request_echo(service, size=30_000)))
+
+
+@pytest.mark.parametrize("uses_xdp", [False, True], ids=["tc", "xdp"])
+def test_a_capture_shows_the_syns_of_a_flood_as_they_arrived(testbed, keyring_path, tmp_path):
+    testbed.start_application()
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed) if testbed.uses_xdp else testbed.run_flood():
+        packets = explain_capture(testbed.node, keyring_path, tmp_path, SERVICES, 100)
+    assert [packet["reason"] for packet in packets] == ["syn_answered"] * 100
+    assert {packet["destination"] for packet in packets} == set(SERVICES)
 
 
 @pytest.mark.parametrize("mode", ["always"])
