@@ -47,7 +47,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [One kind of host, and no rule is read](supported-host.md)
 - [Opening a connection beside NAT](opening-beside-nat.md)
 - [Letting the host's firewall decide](firewall-enforcement.md), partly superseded by [opening-beside-nat](opening-beside-nat.md)
-- [A hook does not show that its chain has rules](chain-without-rules.md)
+- [Connections that the rules counted twice](connections-counted-twice.md)
 - [Firewall rules that match SYNs](firewall-rules.md), superseded by [firewall-enforcement](firewall-enforcement.md)
 - [Rules that look at a packet's socket](socket-matches.md), superseded by [deferral-without-the-process](deferral-without-the-process.md)
 - [Published ports behind a filter](published-ports.md)

@@ -140,7 +140,7 @@ SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Des
   FirewallState* firewall = find_value(firewall_state, 0);
   if (scratch == nullptr || table == nullptr || firewall == nullptr) return Action::kDrop;
   const Stage stage = scratch->stage;
-  const SynRecord record = read_syn_record(*table, scratch->segment);
+  const SynRecord record = read_syn_record(*table, *scratch);
   Observations seen{.has_nat = (hooks & kNatHook) != 0,
                     .destination = destination,
                     .verdict = record.get_verdict(),

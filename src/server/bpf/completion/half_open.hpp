@@ -124,7 +124,7 @@ SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t s
   if (scratch.stage == Stage::kTupleFreed) pause_rewriting();  // the socket has outlasted an RST
   if (find_hooks(packet) == 0) return true;
   // The rules have accepted the real SYN, and would count a reconstructed one as another connection.
-  read_syn_record(*table, scratch.segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
+  read_syn_record(*table, scratch).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
   return true;
 }
 

@@ -29,8 +29,9 @@ SYNTICK_BPF_FUNCTION uint64_t hash_handshake(const bpf::Words<Flow>* flow, uint3
   return !context || flow == nullptr ? 0 : hash_syn(context.state->hash_key, bpf::get_value(flow), sequence);
 }
 
-SYNTICK_INLINE SynRecord read_syn_record(SynVerdictTable& table, const Segment& completion) {
-  return {table, hash_handshake(bpf::get_words(completion.flow), completion.sequence)};
+SYNTICK_INLINE SynRecord read_syn_record(SynVerdictTable& table, const Scratch& scratch) {
+  const Segment& completion = scratch.segment;
+  return {table, hash_handshake(bpf::get_words(completion.flow), completion.sequence), scratch.now_ms};
 }
 
 // Lets a later completion open the current packet's connection, if its SYN was accepted.
@@ -38,7 +39,7 @@ SYNTICK_BPF_FUNCTION int release_handshake() {
   const Scratch* scratch = find_value(scratch_map, 0);
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (scratch == nullptr || table == nullptr) return 0;
-  const SynRecord record = read_syn_record(*table, scratch->segment);
+  const SynRecord record = read_syn_record(*table, *scratch);
   return record.get_verdict() == SynVerdict::kAccepted && record.set_verdict(SynVerdict::kAcceptedEarlier);
 }
 

@@ -34,7 +34,7 @@ SYNTICK_BPF_FUNCTION int record_half_open_socket() {
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (scratch == nullptr || table == nullptr) return false;
   set_syn_in_flight(false);
-  return read_syn_record(*table, scratch->segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch->now_ms);
+  return read_syn_record(*table, *scratch).claim_entry(SynVerdict::kAcceptedEarlier, scratch->now_ms);
 }
 
 }  // namespace syntick::server
