@@ -31,8 +31,10 @@ DEFAULT_GATEWAY_MAC = "02:00:00:00:00:00"
 NODE_MAC = "02:01:00:00:00:00"
 # As on a host with 16 GiB. In a shared table, each server's socket dump would walk every other's sockets.
 TCP_HASH_TABLE_SIZE = 131_072
-# Leaves room for an uneven hash, and for connections that outlive their clients.
-MAX_DESCRIPTOR_SHARE = 0.7
+# Leaves room for connections that outlive their clients.
+TRANSIENT_CONNECTION_FACTOR = 1.5
+# Leaves room for an uneven hash.
+MAX_DESCRIPTOR_DEVIATIONS = 7
 KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
 STOCK_STATUS = b'HTTP/1.0 200 OK\r\n\r\n{"ready": true}'
 
@@ -102,6 +104,9 @@ class LinuxNode(Node):
         if len(cpus) > 1:
             self.host.run_command("tc", "qdisc", "replace", "dev", NODE_INTERFACE, "root", "mq")
             set_transmit_cpus(self.host, NODE_INTERFACE, cpus)
+
+    def list_packet_processes(self) -> list[Process]:
+        return [self.gateway, *self._applications]
 
     async def set_draining(self, is_draining: bool) -> None:
         """`drain` exits with 1 while sessions remain, and the drain goes on. The judge checks the effect."""
@@ -174,6 +179,7 @@ class LinuxNode(Node):
 
     async def _start_gateway(self, supervisor: Supervisor) -> None:
         settings = self._scenario.lab
+        server_round_us = settings.server_round_us if self.role == "server" else None
         options = {
             "listen": self.tunnel_endpoint,
             "namespace": self._link.path,
@@ -182,8 +188,7 @@ class LinuxNode(Node):
                 item.address for item in self._inventory.machine for _ in range(item.client_workers)
             ],
             "workers": self._queue_count,
-            # The routers, too, send to servers only every other round.
-            "flush-interval-us": settings.router_round_us * (1 if self.role == "filter" else 2),
+            "flush-interval-us": max(settings.router_round_us, server_round_us or 0),
             "packets-per-datagram": settings.packets_per_datagram,
             "bundle-size": settings.bundle_size,
             "datagrams-per-send": settings.datagrams_per_send,
@@ -200,8 +205,10 @@ class LinuxNode(Node):
         arrival_count = scenario.get_peak_arrival_rate() * (scenario.clients.lifetime_s + 1)
         probe_count = sum(probe.count for probe in scenario.probe)
         server_count = min(count for _, _, count in scenario.list_server_counts())
-        connection_count = (scenario.sessions.count + arrival_count + probe_count) / server_count
-        descriptor_count = MAX_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        transient_count = TRANSIENT_CONNECTION_FACTOR * (arrival_count + probe_count)
+        connection_count = (scenario.sessions.count + transient_count) / server_count
+        limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        descriptor_count = limit - MAX_DESCRIPTOR_DEVIATIONS * math.sqrt(limit)
         return max(1, math.ceil(connection_count / descriptor_count))
 
     async def _relay_admin_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

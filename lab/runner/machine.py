@@ -14,7 +14,7 @@ from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import CorePinner, pin_filter_threads, pin_queues, reserve_dpdk_cpus
+from runner.pinning import CorePinner, pin_filter_threads, pin_queues, reserve_dpdk_cpus, separate_hosts
 from runner.placement import Machine
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
@@ -98,6 +98,7 @@ class MachineRun:
         await timeline.apply_initial_membership()
         await traffic.open_sessions()
         pinner.assign_cores(supervisor.processes)
+        separate_hosts(fleet.linux_nodes, supervisor.processes, dpdk_cpus)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:

@@ -17,6 +17,7 @@ from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 # A pinned worker cannot leave a core that another program uses, so by default a light load is not pinned.
 MIN_ROUTER_WORKERS = 3
 MIN_SHARED_CORE_COUNT = 4
+FORWARDING_CORE_COUNT = 2
 MIN_PINNED_MEMIF_RATE = 1_000_000
 # Makes the scheduler move other programs' threads off a queue's CPU.
 QUEUE_NICENESS = -10
@@ -75,6 +76,28 @@ def pin_filter_threads(nodes: list[LinuxNode]) -> None:
     thread_ids = (item for node in nodes if node.role == "filter" for item in node.receive_thread_ids)
     for thread_id, cpu in zip(thread_ids, itertools.cycle(sorted(os.sched_getaffinity(0), reverse=True))):
         os.sched_setaffinity(thread_id, [cpu])
+
+
+def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkCpus) -> None:
+    """Keeps the hosts off the CPUs of the threads that every packet of the players crosses.
+
+    A flush wakes all hosts at once, and those threads would wait behind them.
+    """
+    shared_cpus = sorted(os.sched_getaffinity(0))
+    if not cpus.filter or len(shared_cpus) < MIN_SHARED_CORE_COUNT + FORWARDING_CORE_COUNT:
+        return
+    host_cpus, forwarding_cpus = shared_cpus[:-FORWARDING_CORE_COUNT], shared_cpus[-FORWARDING_CORE_COUNT:]
+    os.sched_setaffinity(0, host_cpus)
+    for process in processes:
+        is_forwarding = process.role in ("router", "clients", "memif-gateway")
+        for thread_id in _list_threads(process):
+            with contextlib.suppress(ProcessLookupError):
+                if len(os.sched_getaffinity(thread_id)) > 1:
+                    os.sched_setaffinity(thread_id, forwarding_cpus if is_forwarding else host_cpus)
+    for node, cpu in zip(nodes, itertools.cycle(host_cpus)):
+        thread_ids = [item for process in node.list_packet_processes() for item in _list_threads(process)]
+        for thread_id in thread_ids + node.receive_thread_ids:
+            os.sched_setaffinity(thread_id, [cpu])
 
 
 class CorePinner:

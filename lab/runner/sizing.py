@@ -58,7 +58,7 @@ MAX_PACKETS_PER_SEND = 1000
 MEAN_FORGED_PACKET_SIZE = 60
 
 # Forged SYNs/s for one worker of a DPDK filter, with room for stalls (journal/one-filter.md).
-DPDK_WORKER_RATE = 8_400_000
+DPDK_WORKER_RATE = 5_000_000
 MAX_DPDK_WORKERS = 12
 MIN_HOST_CORE_COUNT = 8  # for everything but the polling workers
 

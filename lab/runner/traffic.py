@@ -144,6 +144,7 @@ class Traffic:
                 "server-queues": max(machine.server_queues for machine in machines),
                 "router-index": [item for item in machines if item.client_workers].index(self._machine),
                 "round-interval-us": self._scenario.lab.router_round_us,
+                "server-round-interval-us": self._scenario.lab.server_round_us,
                 "packets-per-datagram": self._scenario.lab.packets_per_datagram,
                 "bundle-size": self._scenario.lab.bundle_size,
                 "datagrams-per-send": self._scenario.lab.datagrams_per_send,

@@ -162,6 +162,8 @@ void add_router_command(CLI::App& app) {
              "Most datagrams in a segmented send");
   add_number("--round-interval-us", config.forwarding.round_interval_us, 100'000,
              "Time for which a busy worker collects packets");
+  add_number("--server-round-interval-us", config.forwarding.server_round_interval_us, 100'000,
+             "A longer round towards the servers");
   add_number("--failover-ms", config.failover_ms, 3'600'000,
              "Time within which a silent filter leaves the path");
   command.add_flag("--hashes-ingress-port", config.hashes_ingress_port,

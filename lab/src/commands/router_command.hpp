@@ -14,6 +14,7 @@
 //   --datagrams-per-send N          default 128
 //   --round-interval-us N           a busy worker forwards this often, and to servers less often;
 //                                   default 250
+//   --server-round-interval-us N    a longer round towards the servers
 //   --failover-ms N                 a silent filter leaves the path within this time; default 300
 //   --spare-filters N               the last N filters are in the path only while no other is
 //   --tun NAME --tun-prefix PREFIX (repeats)   creates a TUN device, for clients in these prefixes

@@ -17,6 +17,7 @@ constexpr int64_t kMaxQueueDelayNs = 100 * kNanosecondsPerMillisecond;
 constexpr auto kFullRingInterval = std::chrono::microseconds(50);
 // A node takes longer than this to send kReceiveFrameCount frames.
 constexpr auto kBusyInterval = std::chrono::microseconds(500);
+constexpr uint32_t kBusyFrameCount = 128;  // in one round
 constexpr auto kIdleInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -40,29 +41,34 @@ GatewayWorker::GatewayWorker(const GatewayOptions& options, const UdpSocket& soc
 }
 
 void GatewayWorker::run_round() {
+  const uint64_t old_frame_count = count_frames();
   const bool has_input = reader_.receive_datagrams();
-  has_forwarded_ = has_input;
   const int64_t delay_ns = has_input ? reader_.measure_queue(get_monotonic_ns()).delay_ns : 0;
   while (const TunnelBatch* batch = reader_.read_batch()) send_to_node(*batch, delay_ns);
   has_unsent_frames_ = !frame_socket_.flush_frames();
   receive_from_node();
-  if (const Clock::time_point now = Clock::now(); writer_.has_queued_packets() && now >= flush_deadline_) {
+  // Input starts an interval too, at whose end the node has answered it.
+  const bool is_collecting = has_input || writer_.has_queued_packets();
+  if (const Clock::time_point now = Clock::now(); is_collecting && now >= flush_deadline_) {
     writer_.flush_packets();
-    flush_deadline_ = now + std::chrono::microseconds(options_.flush_interval_us);
+    if (has_input || count_frames() - old_frame_count >= kBusyFrameCount)
+      flush_deadline_ = now + std::chrono::microseconds(options_.flush_interval_us);
   }
-  if (!has_input || reader_.is_drained()) wait_for_next_round();
+  if (!has_input || reader_.is_drained()) wait_for_next_round(has_input, count_frames() - old_frame_count);
 }
 
-// A busy worker does not wait on the frame socket, because the node would pay a wakeup for each frame.
-void GatewayWorker::wait_for_next_round() {
+// An active worker does not wait on the frame socket, because the node would pay a wakeup for each frame.
+void GatewayWorker::wait_for_next_round(bool has_input, uint64_t frame_count) {
   std::array<pollfd, 2> inputs{{{tunnel_socket_.get_descriptor(), POLLIN, 0},  //
                                 {frame_socket_.get_descriptor(), POLLIN, 0}}};
   if (has_unsent_frames_) return std::this_thread::sleep_for(kFullRingInterval);
-  const Clock::duration timeout = writer_.has_queued_packets() ? flush_deadline_ - Clock::now()
-                                  : has_forwarded_ ? std::chrono::microseconds(options_.flush_interval_us)
-                                                   : kIdleInterval;
-  if (!has_forwarded_) return wait_for_input(inputs, timeout);
-  wait_for_input(std::span(inputs).first(1), std::min<Clock::duration>(timeout, kBusyInterval));
+  const bool has_deadline = has_input || writer_.has_queued_packets();
+  if (!has_deadline && frame_count == 0) return wait_for_input(inputs, kIdleInterval);
+  // Without a deadline, the router's next flush usually ends the wait.
+  Clock::duration timeout = has_deadline ? flush_deadline_ - Clock::now()
+                                         : 2 * std::chrono::microseconds(options_.flush_interval_us);
+  if (frame_count >= kBusyFrameCount) timeout = std::min<Clock::duration>(timeout, kBusyInterval);
+  wait_for_input(std::span(inputs).first(1), timeout);
 }
 
 void GatewayWorker::send_to_node(const TunnelBatch& batch, int64_t delay_ns) {
@@ -120,7 +126,6 @@ void GatewayWorker::receive_from_node() {
     offsets[frame_count++] = frame.addr;
   }
   frame_socket_.refill_frames(std::span(offsets).first(frame_count));
-  has_forwarded_ |= frame_count != 0;
 }
 
 void GatewayWorker::send_to_router(const xdp_desc& frame) {

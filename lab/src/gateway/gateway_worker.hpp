@@ -51,7 +51,8 @@ class alignas(64) GatewayWorker {
   void wait_for_free_frames(size_t count);
   void receive_from_node();
   void send_to_router(const xdp_desc& frame);
-  void wait_for_next_round();
+  uint64_t count_frames() const { return counters_.to_node.get() + counters_.from_node.get(); }
+  void wait_for_next_round(bool has_input, uint64_t frame_count);
 
   const GatewayOptions& options_;
   const UdpSocket& tunnel_socket_;
@@ -61,7 +62,6 @@ class alignas(64) GatewayWorker {
   XdpSocket frame_socket_;
   std::vector<uint64_t> free_offsets_;  // of frames to transmit
   bool has_unsent_frames_ = false;
-  bool has_forwarded_ = false;  // in this round
   Clock::time_point flush_deadline_;
   GatewayCounters counters_;
 };

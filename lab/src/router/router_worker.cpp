@@ -61,8 +61,9 @@ void RouterWorker::set_routes(const Routes& routes) {
   }
   filter_groups_ = PacketGroups(filter_outputs_.size());
   client_groups_ = PacketGroups(routes.clients.size());
+  const uint32_t round_us = std::max(options_.round_interval_us, options_.server_round_interval_us);
   server_flush_timer_.set_fleet_size(routes.servers.size(), mailboxes_.size(),
-                                     std::chrono::microseconds(options_.round_interval_us));
+                                     std::chrono::microseconds(round_us));
   partitioned_servers_.clear();
   for (const NextHop& server : routes.servers) {
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);

@@ -18,6 +18,7 @@ struct RouterOptions {
   DatagramFormat client_format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
   uint32_t round_interval_us = 250;
+  uint32_t server_round_interval_us = 0;  // counts if it is the longer one
   uint32_t filter_queue_count = 1;
   uint32_t server_queue_count = 1;
   uint32_t router_index = 0;
