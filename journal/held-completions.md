@@ -93,6 +93,21 @@ completions now ignores the sequence number, so the program recognizes every seg
 
 The cost: beyond 65,536 held completions, a client that waits for a greeting hangs instead of being reset, as with Linux's own cookies.
 
+## Requests that timed out after a stall (G7)
+
+After that fix, up to 2% of 42,000 requests still met the clients' timeout of 8 s, and none with Linux's cookies. I expected a burst to find the accept queue full. It did not: `server_full` stood still
+0.5 s after the stall, and every completion that reached the program was accepted.
+
+The failed clients had connected in the stall's first 2 s, so their only chance was the retransmission after 6.8 s. They share one kernel, whose timer wheel fires such timers together, and
+the burst overflows the filter's veth. The control with Linux's cookies had no filter in its path. On three shared cores, in the last two seconds of each run:
+
+| Router's link to the filter | Frames that it dropped | Timeouts |
+|---|---|---|
+| As in the lab | 430, 634 | 178, 273 |
+| With a queue of 10,000 frames towards the filter | 0, 0, and 886 on the way back | 0, 0, 788 |
+
+A SYN would be repeated sooner, so a stateless handshake makes one loss dearer. Only holding the request's payload would avoid that. In one of eight runs 5 clients were reset at that retransmission, and I did not find out why.
+
 ## Greeting clients that hung in an ACK flood
 
 A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs/s while a veth dropped frames. To see whether the server had lost them,

@@ -62,6 +62,7 @@ The table is an LRU hash. A direct-mapped array would be cheaper, but at 1,000 h
 | The server's scale; scaling for an unusual client without timestamps; ECN without timestamps | No. A filter's SYN-ACK has the same number, so the completion does not tell which of two offers the client took. |
 
 Keeping Linux's number for those clients was the alternative. It would have kept their window above 64 KiB, but no peer could complete their handshakes.
+It would also turn a slower connection (G3) into one that a route change can end (F1), and would be the only way to a first RTT sample, for every Windows client.
 
 ## The prototype's regressions, and others
 

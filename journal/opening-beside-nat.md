@@ -66,6 +66,9 @@ The alternative was to halve those hosts' limits.
 NAT detaches the request socket of any packet whose source address it changes, in either direction. 0.3.0 dropped that translation, so the application saw the wrong address. Both methods
 now write it into the ACK beforehand. If the new IPv4 address is local, routing drops that ACK unless `accept_local` is set (N27). Without a flood, such a client keeps Linux's number.
 
+Three ways around that were considered later, and none was built. NAT spares the socket of a transparent request, but `bpf_sk_assign_tcp_reqsk` never sets that flag. A redirect through `lo` skips
+the check of the source, but detaches the socket. A fourth table could write the address after routing, but the ACK has no spare field to carry it, because the rules use its mark.
+
 ## The second SYN and the raw table
 
 Running the ruleset matrix without a flood showed 12 counts for 6 connections in a `raw` chain. Conntrack has seen Linux's SYN-ACK, and adopts another number only after a SYN that it

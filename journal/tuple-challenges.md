@@ -79,6 +79,7 @@ The guest now runs the row with SACK, as it did for 0.3.0, which needs neither t
 
 The held segments had one queue, by due time. A process that manages fewer than 20,000 submissions per second falls behind, and each of a proof's 13 rounds then waited for a pass over all
 65,536 entries. Challenged completions now have their own queue, and the two take turns, so that neither starves the other. The guest runs the row without SACK again.
+Two guests ran it side by side on three cores, once each: the three clients waited 6.3, 1.6 and 2.1 s before, and 1.4 s each afterwards.
 
 ## A third path
 
