@@ -8,8 +8,8 @@ from harness.namespace import Namespace
 DIRECTORY = pathlib.Path(__file__).parent
 NAMES = ("docker", "docker-ufw", "firewalld", "shorewall", "ufw")
 
-# All but "docker" refuse every other port. These are HTTP, BGP, HTTPS, the admin endpoint and BFD.
-TCP_PORTS = (80, 179, 443, DEFAULT_ADMIN_PORT)
+# All but "docker" refuse every other port. These are HTTP, BGP, HTTPS, the admin endpoint, the feed and BFD.
+TCP_PORTS = (80, 179, 443, DEFAULT_ADMIN_PORT, 9768)
 UDP_PORTS = (3784,)
 # They also drop these clients on BANNED_PORT.
 BANNED_ADDRESSES = ("198.18.1.66", "2001:db8:1::66")

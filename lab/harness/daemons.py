@@ -1,6 +1,12 @@
-"""The command lines of `syntick filter` and `syntick server`."""
+"""The command lines and configuration files of `syntick filter` and `syntick server`."""
 
+import json
+import pathlib
 from collections.abc import Iterable
+
+
+def write_config(path: pathlib.Path, **options: object) -> None:
+    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in options.items()))
 
 
 def format_service_flags(services: Iterable[str]) -> list[str]:

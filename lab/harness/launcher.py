@@ -35,6 +35,9 @@ class Launcher:
         while self._descriptor_stores:
             self._descriptor_stores.popitem()[1].close()
 
+    def close_descriptor_store(self, unit_name: str) -> None:
+        self._descriptor_stores.pop(unit_name).close()
+
     def get_descriptor_store(self, unit_name: str) -> DescriptorStore:
         if unit_name not in self._descriptor_stores:
             self._descriptor_stores[unit_name] = DescriptorStore()

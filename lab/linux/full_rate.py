@@ -32,7 +32,7 @@ def start_full_rate(testbed: Testbed) -> None:
     testbed.start_hosts()
     fleet, settings = testbed.fleet, testbed.settings
     fleet.create_keyring()
-    fleet.router.wait_for_group_size(len(fleet.servers))
+    fleet.router.wait_for_server_count(len(fleet.servers))
     for node in fleet.nodes:
         node.wait_until_ready()
     fleet.start_watch()
@@ -81,8 +81,7 @@ def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
 def _check_removal(testbed: Testbed, rates: Rates) -> None:
     def route_filter(command: str) -> None:
         """`syntick remove` and `insert` would spend seconds on their checks."""
-        router = testbed.fleet.router
-        router.namespace.run_command(*router.filter_route, command, testbed.fleet.filter.host.addresses[0])
+        testbed.fleet.router.run_route_command(command, testbed.fleet.filter.host.addresses[0])
 
     old_syn_count = count_server_syn_acks(testbed.network)
     with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "removal"):

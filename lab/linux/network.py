@@ -86,7 +86,7 @@ class Network(Testbed):
 
         self._add_bridge("servers", "address 02:00:00:00:01:fe")
         self.router.add_addresses("servers", *get_subnet_prefixes(SERVER_LINK, GATEWAY_NUMBER))
-        self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
+        self.servers = [self.add_server(number) for number in range(1, server_count + 1)]
         if placement:
             self._assign_cpus(placement)
             if not has_xdp_router:
@@ -163,7 +163,7 @@ class Network(Testbed):
         clients.run_ip(*(f"route add {address} dev workstation mtu lock {NARROW_PATH_MTU}"
                          for address in NARROW_PATH_ADDRESSES))
 
-    def _add_server(self, number: int) -> Host:
+    def add_server(self, number: int) -> Host:
         namespace = self.create_linked_namespace(self.router, f"port{number}", NODE_INTERFACE,
                                                  tcp_table_size=SERVER_TCP_TABLE_SIZE)
         self.router.run_ip(f"link set port{number} master servers")
@@ -171,6 +171,14 @@ class Network(Testbed):
         # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
         namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
         return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
+
+    def replace_server(self, number: int) -> Host:
+        """As a reboot does, give the server a new network stack with the same MAC address."""
+        mac_address = self.servers[number - 1].namespace.get_mac_address(NODE_INTERFACE)
+        self.router.run_ip(f"link delete port{number}")
+        host = self.servers[number - 1] = self.add_server(number)
+        host.namespace.run_ip(f"link set {NODE_INTERFACE} address {mac_address}")
+        return host
 
     def _assign_cpus(self, placement: Placement) -> None:
         self.router.cpus = placement.filter_cpus

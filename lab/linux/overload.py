@@ -12,7 +12,7 @@ RATE_FACTOR = 1.1
 TRIAL_DURATION_S = 1
 LOAD_FACTOR = 1.5
 MAX_STARVED_IDLE_SHARE = 0.02
-# With the default duration, longer than the silence after which the router removes a server.
+# With the default duration, 40 s.
 STARVATION_DURATION_MULTIPLE = 8
 
 

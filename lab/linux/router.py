@@ -5,14 +5,13 @@ import pathlib
 import shutil
 import socket
 
-from harness.host import REPOSITORY_ROOT
+from harness.host import REPOSITORY_ROOT, get_binary
 from harness.launcher import Launcher, Process
 from harness.namespace import Namespace
 from harness.waiting import wait_until
 from linux.network import SERVICE_ADDRESSES
 
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "packaging/examples/routing"
-SYNC_SERVER_GROUPS = EXAMPLE_DIRECTORY / "sync-server-groups"
 FILTER_TABLE = 100
 
 
@@ -22,28 +21,41 @@ def start_bird(launcher: Launcher, name: str, namespace: Namespace, configuratio
                                   "bird", "-f", "-c", configuration, "-s", configuration.parent / "bird.ctl")
 
 
-class Router:
-    """Nothing is configured or started until `start_daemons`, or its three steps."""
+def load_sysctls(namespace: Namespace, file_name: str) -> None:
+    """The limits on neighbours are left out, because they are the machine's."""
+    for line in (EXAMPLE_DIRECTORY / file_name).read_text().splitlines():
+        if line.startswith("net.") and "gc_thresh" not in line:
+            namespace.set_sysctl(*line.split(" = "))
 
-    def __init__(self, namespace: Namespace, launcher: Launcher, directory: pathlib.Path,
-                 script_directory: pathlib.Path = EXAMPLE_DIRECTORY) -> None:
+
+def configure_router(namespace: Namespace) -> None:
+    load_sysctls(namespace, "router-sysctl.conf")
+    namespace.run_command("nft", "--file", EXAMPLE_DIRECTORY / "router.nft")
+    for family in ("-4", "-6"):  # as configure-router.service does
+        namespace.run_command("sh", "-c", f'ip {family} -force -batch "$0" || true',
+                              EXAMPLE_DIRECTORY / "router-rules")
+
+
+class Router:
+    """With BIRD. Nothing is configured or started until `start_daemons`, or its two steps."""
+
+    SPEAKER = "bird"
+
+    def __init__(self, namespace: Namespace, launcher: Launcher, directory: pathlib.Path) -> None:
         self.namespace = namespace
-        self.configuration = pathlib.Path(shutil.copy(script_directory / "router-bird.conf", directory))
+        self.configuration = pathlib.Path(shutil.copy(EXAMPLE_DIRECTORY / f"router-{self.SPEAKER}.conf",
+                                                      directory))
+        shutil.copy(EXAMPLE_DIRECTORY / "site-bird.conf", directory)
         self.control_socket = directory / "bird.ctl"
-        self.filter_route = (script_directory / "filter-route", "--socket", self.control_socket,
-                             "--config-directory", directory)
+        self.route_command = (get_binary("syntick"), "router", "--speaker", self.SPEAKER,
+                              "--socket-directory", directory, "--config-directory", directory)
         self._launcher = launcher
-        self._script_directory = script_directory
 
     def start_daemons(self) -> None:
-        self.configure_host()
-        self.start_bird()
-        self.start_group_synchronizer()
+        configure_router(self.namespace)
+        self.start_speaker()
 
-    def configure_host(self) -> None:
-        self.namespace.run_command(self._script_directory / "configure-router")
-
-    def start_bird(self) -> None:
+    def start_speaker(self) -> None:
         self.bird = start_bird(self._launcher, "router", self.namespace, self.configuration)
 
         def is_listening() -> bool:
@@ -54,10 +66,14 @@ class Router:
 
         wait_until(is_listening, "the router's BIRD has started")
 
-    def start_group_synchronizer(self) -> None:
-        self.group_synchronizer = self._launcher.start_process(
-            "router-groups", self.namespace, self._script_directory / SYNC_SERVER_GROUPS.name,
-            self.control_socket, "--state", self.configuration.with_name("buckets.json"))
+    def run_birdc(self, command: str) -> str:
+        return self.namespace.run_command("birdc", "-s", self.control_socket, command)
+
+    def reload_speaker(self) -> None:
+        self.run_birdc("configure")
+
+    def run_route_command(self, action: str, *addresses: str) -> str:
+        return self.namespace.run_command(*self.route_command, action, *addresses)
 
     def count_filter_routes(self) -> int:
         routes = json.loads(self.namespace.run_command("ip", "-json", "route", "show", "table", "all"))
@@ -67,21 +83,22 @@ class Router:
         wait_until(lambda: self.count_filter_routes() == len(SERVICE_ADDRESSES) * is_expected,
                    f"the router has {'a' if is_expected else 'no'} route to the filter")
 
-    def get_group_sizes(self) -> list[int]:
-        """Return the number of servers in the nexthop group of each service address that has a route."""
-        routes = json.loads(self.namespace.run_command("ip", "-json", "route", "show", "table", "all"))
-        nexthops = {nexthop["id"]: nexthop
-                    for nexthop in json.loads(self.namespace.run_command("ip", "-json", "nexthop", "show"))}
-        return [len({nexthops[member["id"]]["gateway"] for member in nexthops[route["nhid"]]["group"]})
-                for route in routes if route.get("nhid") in nexthops]
+    def count_servers(self) -> list[int]:
+        """Return the number of next hops of each service address."""
+        return [self.namespace.run_command("ip", family, "route", "show", address).count(" via ")
+                for family, address in zip(("-4", "-6"), SERVICE_ADDRESSES)]
 
-    def wait_for_group_size(self, server_count: int) -> None:
-        wait_until(lambda: self.get_group_sizes() == [server_count] * len(SERVICE_ADDRESSES),
-                   f"the router's groups have {server_count} servers")
+    def wait_for_server_count(self, server_count: int) -> None:
+        wait_until(lambda: self.count_servers() == [server_count] * len(SERVICE_ADDRESSES),
+                   f"the router's routes have {server_count} servers")
 
     def count_bgp_sessions(self) -> int:
-        output = self.namespace.run_command("birdc", "-s", self.control_socket, "show", "protocols")
-        return output.count("Established")
+        return self.run_birdc("show protocols").count("Established")
+
+    def wait_for_sessions(self, node_count: int) -> None:
+        """After a restart of the router's sessions, a node's old BFD session ends BGP once more."""
+        wait_until(lambda: self.run_birdc("show bfd sessions").count(" Up ") == node_count
+                   == self.count_bgp_sessions(), "every BFD and BGP session is up")
 
     def has_bgp_session(self, address: str) -> bool:
         return bool(self.namespace.run_command("ss", "-Htn", "state", "established",

@@ -12,9 +12,9 @@ from linux.attempts import measure_outage_ms
 from linux.bans import check_ban
 from linux.calibration import FULL_CONNECTION_RATE, calibrate_rates
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
-from linux.fleet import SERVICE_ROUTE, Server
+from linux.fleet import ANNOUNCEMENT_TABLE, Server
 from linux.negotiation import check_negotiation
-from linux.network import NODE_INTERFACE
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from linux.overload import run_starvation
 from linux.testbed import Rates, Testbed
 
@@ -43,11 +43,14 @@ def _split_into_batches(servers: list[Server]) -> list[list[Server]]:
 
 
 def start_fleet(testbed: Testbed) -> None:
-    """every node starts without a keyring, and the servers are announced regardless"""
+    """every node starts without a keyring, on servers that are in the path already"""
     testbed.start_hosts()
     fleet, settings = testbed.fleet, testbed.settings
     wait_until(lambda: all(node.fetch_status() for node in fleet.nodes), "every daemon answers")
-    fleet.router.wait_for_group_size(len(fleet.servers))
+    for server in fleet.servers:
+        server.host.namespace.run_ip(*(f"route replace blackhole {address} table {ANNOUNCEMENT_TABLE}"
+                                       for address in SERVICE_ADDRESSES))
+    fleet.router.wait_for_server_count(len(fleet.servers))
     ready_count = sum(node.fetch_status()["ready"] for node in fleet.nodes)
     with keep_sessions(testbed, "arrival of the keyring"):
         fleet.create_keyring()
@@ -175,8 +178,8 @@ def run_one_server(testbed: Testbed) -> None:
     """one server's share of the flood, without the filter"""
     fleet, settings = testbed.fleet, testbed.settings
     for server in fleet.servers[1:]:
-        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
-    fleet.router.wait_for_group_size(1)
+        testbed.launcher.stop_process(server.bird)
+    fleet.router.wait_for_server_count(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
     restart_daemons(testbed, fleet.servers[0])  # as if it had started with those CPUs
     connection_rate = settings.filtered_rates.connection_rate
@@ -187,7 +190,7 @@ def run_one_server(testbed: Testbed) -> None:
         check_load(testbed, f"forged {kind.upper()}s", load, allows_refusals=True)
 
 
-# "one-server" is last, because a server that rejoins a resilient group gets only idle buckets.
+# "one-server" is last, because it leaves the other servers out of the path.
 STAGES = {"curl": run_curl, "connections": run_connections, "faults": run_faults,
           "maintenance": run_maintenance, "rollout": run_rollout, "starvation": run_starvation,
           "one-server": run_one_server}

@@ -103,6 +103,7 @@ class Testbed(harness.testbed.Testbed):
         load_firewall_mix(self.network.servers)
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         self.fleet = Fleet(self.network, self.launcher, self.directory)
+        self.fleet.start_daemons()
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)
 

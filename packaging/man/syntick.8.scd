@@ -31,6 +31,12 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Take no new client and wait for the sessions to end, or end that drain. With *peer*, peers serve the new
 	clients. Without, they are refused.
 
+*filter announce* [*--restore*], *filter withdraw* [*--config* _file_]
+	Add or delete the filter's routes in its *announce_table*. *--restore* does nothing after a *withdraw*.
+
+*router* [*--speaker* bird|frr] *insert*|*remove*|*eject*|*restore*|*status* _address_...
+	On a Linux router with the example's configuration: let filters into the path, block them, or print each node's state.
+
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.
 

@@ -34,8 +34,11 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	answers, and its SYN-ACKs carry the cookie.
 
 *announce_table*
-	The kernel routing table in which a server keeps a route for each service address that its BGP speaker
-	is to announce. The default is 0, for none.
+	The kernel routing table in which a node keeps a route for each service address that its BGP speaker
+	is to announce. The default is 0, for none. A filter's routes follow *syntick filter announce* and *withdraw*.
+
+*announce_address*
+	The addresses that a filter announces instead of the services', for a router that diverts to a recursive next hop.
 
 *xdp*
 	A server answers floods in the driver. The default is false, because attaching may reset the link.
@@ -99,8 +102,8 @@ With *auto_insert = true*, *syntick watch* inserts the filters at a flood, and r
 
 ```
 publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'
-insert_command = 'ssh filter1 service-route announce'
-remove_command = 'ssh filter1 service-route withdraw'
+insert_command = 'ssh filter1 syntick filter announce'
+remove_command = 'ssh filter1 syntick filter withdraw'
 
 [[node]]
 name = "filter1"

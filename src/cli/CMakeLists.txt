@@ -1,4 +1,4 @@
-syntick_add_executable(syntick syntick_explain syntick_filter_xdp syntick_fleet syntick_server)
+syntick_add_executable(syntick syntick_explain syntick_filter_xdp syntick_fleet syntick_router syntick_server)
 install(TARGETS syntick COMPONENT syntick)
 syntick_mark_control_plane(syntick)
 if(SYNTICK_SANITIZERS)

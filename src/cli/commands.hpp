@@ -8,6 +8,7 @@ class App;
 namespace syntick {
 
 void add_filter_detach_command(CLI::App& filter);
+void add_filter_route_commands(CLI::App& filter);
 void add_server_command(CLI::App& app);
 void add_reload_command(CLI::App& app);
 void add_keys_command(CLI::App& app);
@@ -17,6 +18,7 @@ void add_remove_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_floods_command(CLI::App& app);
 void add_capture_command(CLI::App& app);
+void add_router_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 
 }  // namespace syntick

@@ -23,7 +23,9 @@ std::vector<FileFormat> get_file_formats() {
 }
 
 void add_commands(CLI::App& app) {
-  add_filter_detach_command(add_filter_command(app, {make_tunnel_transport, make_xdp_transport}));
+  CLI::App& filter = add_filter_command(app, {make_tunnel_transport, make_xdp_transport});
+  add_filter_detach_command(filter);
+  add_filter_route_commands(filter);
   add_server_command(app);
   add_reload_command(app);
   add_keys_command(app);
@@ -33,6 +35,7 @@ void add_commands(CLI::App& app) {
   add_watch_command(app);
   add_floods_command(app);
   add_capture_command(app);
+  add_router_command(app);
   add_explain_command(app);
   add_check_command(app, get_file_formats());
 }

@@ -102,7 +102,8 @@ void Directory::inspect_host(WorkerContext& context) {
     context.run_blocking([&] {
       try {
         if (settings != applied_settings || now_ms >= inspection_due_ms) {
-          applied_settings = settings;
+          // A new service may have sessions already.
+          if (std::exchange(applied_settings, settings) != settings) listing_due_ms = now_ms;
           inspection_due_ms = now_ms + kInspectionIntervalMs;
           update_attachments(*settings);
           if (!is_steering_attached_ && has_peers_) inspection_due_ms = now_ms;
@@ -195,7 +196,7 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
   exchange->set_peers(*routes, owner_timeout_ms, now_ms);
   exchange->set_keys(keys, now_ms);
   if (listing) exchange->apply_listing(*listing);
-  exchange->publish_changes(is_accepting_(), now_ms);
+  exchange->publish_changes(is_accepting_(), has_route_, now_ms);
   gap_time_ms_ = exchange->get_gap_time_ms();
   store_report(exchange->make_report(now_ms), owner_timeout_ms, now_ms);
   lock.lock();
@@ -205,6 +206,9 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
 void Directory::store_report(ExchangeReport report, int64_t owner_timeout_ms, int64_t now_ms) {
   is_complete_ = report.is_complete;
   defect_ = report.defect;
+  has_routed_peer_ = std::ranges::any_of(report.peers, [](const auto& entry) {
+    return entry.second.state == PeerState::kCurrent && entry.second.has_route;
+  });
   if ((report.is_publishing && have_all_answered(report.peers)) || now_ms - start_ms_ >= owner_timeout_ms)
     has_waited_ = true;
   const std::scoped_lock lock(mutex_);
@@ -257,6 +261,7 @@ nlohmann::json Directory::describe_directory() const {
     peers[format_endpoint(peer.endpoint)] = {{"state", kPeerStateNames[static_cast<size_t>(peer.state)]},
                                              {"entries", report_.entry_counts.at(owner)},
                                              {"is_accepting", peer.is_accepting},
+                                             {"has_route", peer.has_route},
                                              {"path_mtu", peer.path_mtu}};
   }
   std::vector<std::string> problems = list_problems();

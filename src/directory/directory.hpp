@@ -32,6 +32,9 @@ class Directory {
 
   // Any thread may call these.
   bool has_peers() const { return has_peers_; }
+  // Tells the peers whether they may leave the path without leaving it empty.
+  void set_has_route(bool has_route) { has_route_ = has_route; }
+  bool has_routed_peer() const { return has_peers_ && has_routed_peer_; }
   // True from the start until every peer has answered, or for at most owner_timeout_s.
   bool awaits_first_feeds() const { return has_peers_ && !has_waited_; }
   // True if the table has the sessions of every unexpired peer.
@@ -63,6 +66,8 @@ class Directory {
   std::function<bool()> is_accepting_ = [] { return true; };
   const int64_t start_ms_ = get_monotonic_ms();
   std::atomic<bool> has_peers_ = false;
+  std::atomic<bool> has_route_ = false;
+  std::atomic<bool> has_routed_peer_ = false;
   std::atomic<bool> is_complete_ = false;
   std::atomic<Defect> defect_ = Defect::kNone;
   std::atomic<bool> has_waited_ = false;

@@ -81,7 +81,7 @@ bool Exchange::handle_sockets(int64_t now_ms) {
   return true;
 }
 
-void Exchange::publish_changes(bool is_accepting, int64_t now_ms) {
+void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms) {
   const int64_t unix_offset_ms = get_unix_time_ms() - get_monotonic_ms();
   update_defect(unix_offset_ms, now_ms);
   update_listener();
@@ -91,8 +91,8 @@ void Exchange::publish_changes(bool is_accepting, int64_t now_ms) {
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
     const std::vector<Claim> changes = sessions_.take_changes();
-    publisher_.publish_changes(
-        changes, {now_ms, is_accepting && !has_wrong_clock_, std::max<int64_t>(now_ms + unix_offset_ms, 0)});
+    publisher_.publish_changes(changes, {now_ms, is_accepting && !has_wrong_clock_,
+                                         std::max<int64_t>(now_ms + unix_offset_ms, 0), has_route});
     table_.store_claims(kSelf, changes, now_ms);
     if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
   }

@@ -45,7 +45,7 @@ class Exchange {
   // Returns true if more may be ready at once.
   bool handle_sockets(int64_t now_ms);
   // Call it ten times a second.
-  void publish_changes(bool is_accepting, int64_t now_ms);
+  void publish_changes(bool is_accepting, bool has_route, int64_t now_ms);
 
   ExchangeReport make_report(int64_t now_ms) const;
 

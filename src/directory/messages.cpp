@@ -101,8 +101,9 @@ std::vector<Claim> parse_claims(BodyReader reader) {
 }
 
 Checkpoint parse_checkpoint(BodyReader reader) {
-  const Checkpoint checkpoint{reader.take_time_ms(), reader.take_bounded(1, "is_accepting", 1) != 0,
-                              reader.take_time_ms()};
+  const int64_t time_ms = reader.take_time_ms();
+  const auto flags = reader.take_bounded(1, "the flags", 3);
+  const Checkpoint checkpoint{time_ms, (flags & 1) != 0, reader.take_time_ms(), (flags & 2) != 0};
   if (!reader.is_done()) throw FeedError("a checkpoint message has more than 17 bytes");
   return checkpoint;
 }
@@ -143,7 +144,7 @@ void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms)
 void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
   append_message(output, kCheckpointType, [&](size_t) {
     append_integer(output, checkpoint.time_ms, 8);
-    output.push_back(checkpoint.is_accepting);
+    output.push_back((checkpoint.is_accepting ? 1 : 0) | (checkpoint.has_route ? 2 : 0));
     append_integer(output, checkpoint.unix_time_ms, 8);
   });
 }

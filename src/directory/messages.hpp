@@ -37,6 +37,7 @@ struct Checkpoint {
   int64_t time_ms;
   bool is_accepting;         // the publisher takes completions that others hand off
   int64_t unix_time_ms = 0;  // the publisher's wall clock at `time_ms`
+  bool has_route = false;    // the router sends it traffic, as far as it knows, and it is not leaving
 
   bool operator==(const Checkpoint&) const = default;
 };

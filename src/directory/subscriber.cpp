@@ -201,6 +201,7 @@ void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, in
   }
   peer.is_accepting = checkpoint.is_accepting;
   peer.unix_offset_ms = checkpoint.unix_time_ms - checkpoint.time_ms - *connection.clock_offset_ms;
+  peer.has_route = checkpoint.has_route;
   if (connection.has_overflowed) return;
   peer.complete_until_ms = checkpoint.time_ms + *connection.clock_offset_ms - kMinDelayBoundMs;
   peer.error.clear();
@@ -211,7 +212,7 @@ void FeedSubscriber::close_connection(Owner owner, std::string error) {
   link.connection.reset();
   ++link.failure_count;
   peers_.at(owner).error = std::move(error);
-  peers_.at(owner).is_accepting = false;
+  peers_.at(owner).is_accepting = peers_.at(owner).has_route = false;
   table_.request_snapshot(owner);
 }
 

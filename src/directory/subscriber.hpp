@@ -33,6 +33,7 @@ struct Peer {
   bool is_accepting = false;
   int64_t unix_offset_ms = 0;    // from this node's monotonic clock to its wall clock
   bool ignores_queries = false;  // only an ExchangeReport sets it
+  bool has_route = false;
   // From its last connection, if there was one.
   std::optional<Hello> hello{};
   Address local_address{};

@@ -6,6 +6,7 @@
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "filter/transport.hpp"
+#include "node/announcement_table.hpp"
 #include "node/daemon_command.hpp"
 
 namespace syntick {
@@ -20,6 +21,7 @@ class FilterDaemon final : public Daemon {
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_);
     policy_.declare_options(options);
+    declare_filter_announcement_options(options, announcement_);
     for (const auto& transport : transports_) transport->declare_options(options, config_);
     options.add_validator([this] { select_transport(); });
   }
@@ -97,6 +99,7 @@ class FilterDaemon final : public Daemon {
 
   NodeConfig config_;
   FilterPolicy policy_;
+  FilterAnnouncement announcement_;
   Published<ServiceSet> service_updates_;
   std::deque<Filter> filters_;
   std::vector<std::unique_ptr<FilterTransport>> transports_;

@@ -2,24 +2,61 @@
 
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
+
 #include "base/errors.hpp"
 #include "base/log.hpp"
 #include "base/route.hpp"
+#include "base/services.hpp"
 #include "base/system_call.hpp"
+#include "base/toml.hpp"
 
 namespace syntick {
+namespace {
+
+void validate_table_id(uint32_t table_id) {
+  if (table_id >= RT_TABLE_COMPAT && table_id <= RT_TABLE_LOCAL) {
+    throw InputError(
+        fmt::format("announce_table {} is one of Linux's own; use an unused table, such as 100", table_id));
+  }
+}
+
+// A repeatable key is one value or an array.
+std::vector<TomlValue> list_values(const TomlValue& value) {
+  return value.get_type() == TomlValue::Type::kArray ? value.get_elements() : std::vector{value};
+}
+
+}  // namespace
 
 void declare_announcement_option(OptionSet& options, uint32_t& table_id) {
   options
       .add_integer("announce-table", "Kernel routing table from which the BGP speaker announces; 0 for none",
                    table_id, 0, INT32_MAX)
       .set_reloadable(table_id);
-  options.add_validator([&table_id] {
-    if (table_id >= RT_TABLE_COMPAT && table_id <= RT_TABLE_LOCAL) {
-      throw InputError(
-          fmt::format("announce_table {} is one of Linux's own; use an unused table, such as 100", table_id));
-    }
-  });
+  options.add_validator([&table_id] { validate_table_id(table_id); });
+}
+
+void declare_filter_announcement_options(OptionSet& options, FilterAnnouncement& announcement) {
+  declare_announcement_option(options, announcement.table_id);
+  options
+      .add_option("announce-address", "ADDRESS", "What `filter announce` announces instead of the services",
+                  [&](const std::string& text) { announcement.addresses.push_back(parse_address(text)); })
+      .set_repeatable()
+      .set_reloadable(announcement.addresses);
+}
+
+FilterAnnouncement read_filter_announcement(const std::string& config_path) {
+  const TomlValue config = read_toml_file(config_path);
+  FilterAnnouncement announcement;
+  announcement.table_id = config.get_member("announce_table").get_integer(1, INT32_MAX);
+  validate_table_id(announcement.table_id);
+  const TomlValue* own_addresses = config.find_member("announce_address");
+  for (const TomlValue& value : list_values(own_addresses ? *own_addresses : config.get_member("service"))) {
+    const Address address =
+        own_addresses ? value.parse_string(parse_address) : value.parse_string(parse_service).address;
+    if (std::ranges::count(announcement.addresses, address) == 0) announcement.addresses.push_back(address);
+  }
+  return announcement;
 }
 
 std::vector<Address> AnnouncementTable::list_addresses() const {

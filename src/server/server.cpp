@@ -11,7 +11,6 @@
 #include "server/completion/admission_metrics.hpp"
 #include "server/completion/stale_sockets.hpp"
 #include "server/completion/upcall_worker.hpp"
-#include "server/host/drain.hpp"
 #include "server/routing/announcer.hpp"
 #include "server/supervisor.hpp"
 #include "server/syn/syn_path.hpp"
@@ -205,7 +204,6 @@ void run_server(ServerConfig& config) {
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
   add_status_sections(node, config, interfaces, programs.get_state());
   add_metrics(node.get_metrics(), programs, worker);
-  report_drain(node, [&] { return announcer.is_draining(); });
   node.run();
 }
 

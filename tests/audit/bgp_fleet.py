@@ -16,10 +16,11 @@ from harness.host import BIN_DIRECTORY, REPOSITORY_ROOT
 from harness.inventory import write_inventory
 from harness.testbed import Testbed
 from harness.waiting import wait_until
-from linux.fleet import Node
+from linux.fleet import ANNOUNCEMENT_TABLE, Node, add_service_addresses
 from linux.network import FLOOD_PREFIXES, NODE_INTERFACE, SERVICE_ADDRESSES, SERVICES, Network
-from linux.router import EXAMPLE_DIRECTORY, Router
+from linux.router import EXAMPLE_DIRECTORY, Router, configure_router
 
+from audit.application import PORTS
 from audit.deployments import FILTER, MAX_FLOOD_DURATION_S, SERVERS, make_audit_flood_plan, start_frame_flood
 from audit.players import BANNED_ADDRESSES, ROUTER_ADDRESS
 from audit.scheduling import CLIENT_NICENESS, COMMAND_CPUS, TRAFFIC_CPUS, use_cpus
@@ -36,12 +37,13 @@ ROUND_TRIP_TIME_S = 0.02
 SYN_RATE = 2500
 CLIENT_ADDRESSES = ("198.19.0.1", "2001:db8:4000::1")
 PULSE_PERIOD_S, PULSE_DURATION_S = 7, 4
-ROUTER, OPERATOR = "router", "operator"
+OPERATOR = "operator"
+# The players also use this port, and only a service's sessions are forwarded when the router moves them.
+ADDED_SERVICES = (f"{SERVICE_ADDRESSES[0]}:{PORTS[1]}", f"[{SERVICE_ADDRESSES[1]}]:{PORTS[1]}")
 PYTHON_MODULE = ("env", f"PYTHONPATH={REPOSITORY_ROOT / 'lab'}:{REPOSITORY_ROOT / 'tests'}",
                  "nice", "-n", CLIENT_NICENESS, sys.executable, "-m")
 STATEFUL_FIREWALL = """table inet stateful { chain input {
                          type filter hook input priority filter; ct state invalid drop; }; }"""
-FAMILIES = ("ip", "ip6")
 FORGED_SYN_COUNTER = f"""table inet audit {{ counter forged_syns {{}}; chain forward {{
   type filter hook forward priority filter
   oifname "servers" ip saddr {FLOOD_PREFIXES[0]} tcp flags & (syn | ack) == syn counter name forged_syns
@@ -60,7 +62,7 @@ CURRENT_VERSION = Version(BIN_DIRECTORY, EXAMPLE_DIRECTORY)
 class BgpFleet(Testbed):
     """With `filter_options` None, no host runs syntick. The operator's commands run on the workstation.
 
-    Each host finds its binary and its routing files through two symbolic links, which an upgrade replaces.
+    Each host finds its binary through a symbolic link, which an upgrade replaces.
     """
 
     def __init__(self, directory, filter_options, version=CURRENT_VERSION):
@@ -69,9 +71,11 @@ class BgpFleet(Testbed):
         self.has_syntick = filter_options is not None
         self.filter_clock = FakeClock(directory / "filter.clock")
         self.master_path = directory / "master-keyring.toml"
+        self.services = SERVICES
         self._filter_options = filter_options
         self._initial_version = version
         self._inventory_path = directory / "inventory.toml"
+        self._script_directory = directory / "scripts"
 
     def create_hosts(self):
         """Start every BIRD and the applications."""
@@ -79,18 +83,18 @@ class BgpFleet(Testbed):
         self.network = self.enter_context(Network(len(SERVERS)))
         self._delay_clients()
         self.network.router.run_command("nft", FORGED_SYN_COUNTER)
-        self._replace_link(ROUTER, "routing", self._initial_version.routing_directory)
-        self.router = Router(self.network.router, self.launcher, self.directory,
-                             self._get_link(ROUTER, "routing"))
+        self.router = Router(self.network.router, self.launcher, self.directory)
         with use_cpus(TRAFFIC_CPUS):
-            self.router.start_bird()
+            self.router.start_speaker()
             self.filter = Node(FILTER, "filter", self.network.filter, self.launcher, self.directory)
             self.servers = [Node(name, "server", host, self.launcher, self.directory)
                             for name, host in zip(SERVERS, self.network.servers)]
+        announcement = {"announce_table": ANNOUNCEMENT_TABLE}
+        self.options = {"filter": (self._filter_options or {}) | announcement, "server": announcement | {
+            "peer": [server.host.addresses[0] for server in self.servers], "directory_size_mib": 2}}
         self.nodes = [self.filter, *self.servers] if self.has_syntick else []
         for node in (self.filter, *self.servers):
             self.install_package(node.name, self._initial_version)
-            self.install_node_routing(node, self._initial_version)
         self.install_operator_files(self._initial_version)
         self._write_ssh()
         self.servers[0].host.namespace.run_command("nft", STATEFUL_FIREWALL)
@@ -98,13 +102,14 @@ class BgpFleet(Testbed):
             self.start_application(server)
 
     def start_services(self):
-        self.router.configure_host()
-        self.router.start_group_synchronizer()
+        configure_router(self.network.router)
         if self.has_syntick:
             self.start_syntick(self.nodes)
-        for server in self.servers:
-            self.start_route_watcher(server)
-        self.router.wait_for_group_size(len(self.servers))
+        else:
+            for server in self.servers:
+                server.host.namespace.run_ip(*(f"route add blackhole {address} table {ANNOUNCEMENT_TABLE}"
+                                               for address in SERVICE_ADDRESSES))
+        self.router.wait_for_server_count(len(self.servers))
 
     def start_syntick(self, nodes):
         """Start `nodes`, and then create and publish the keyring."""
@@ -135,43 +140,20 @@ class BgpFleet(Testbed):
         output = self.network.router.run_command("nft", "--json", "list counter inet audit forged_syns")
         return json.loads(output)["nftables"][-1]["counter"]["packets"]
 
-    def record_flows(self, server):
-        """Make the router note the players' flows that it sends to `server`."""
-        for family, prefix, address in zip(FAMILIES, FLOOD_PREFIXES, server.host.addresses):
-            self.network.router.run_command("nft", f"""table {family} audit {{
-              set flows {{ type inet_service . inet_service; flags dynamic; size 65535; }}
-              chain forward {{
-                type filter hook forward priority filter
-                {family} saddr != {prefix} rt nexthop {address} add @flows {{ tcp sport . tcp dport }}
-              }}
-            }}""")
-
-    def take_flows(self):
-        """Return the service address, the client's port and the service's port of each noted flow."""
-        flows = []
-        for family, address in zip(FAMILIES, SERVICE_ADDRESSES):
-            output = self.network.router.run_command("nft", "--json", f"list set {family} audit flows")
-            flows += [[address, *element["concat"]]
-                      for element in json.loads(output)["nftables"][-1]["set"].get("elem", [])]
-            self.network.router.run_command("nft", f"delete table {family} audit")
-        return flows
-
     def install_package(self, host_name, version):
-        self._replace_link(host_name, "bin", version.bin_directory)
-
-    def install_router_files(self, version):
-        self._replace_link(ROUTER, "routing", version.routing_directory)
-        self._reload_bird(version.routing_directory / "router-bird.conf", self.directory)
-
-    def install_node_routing(self, node, version):
-        self._replace_link(node.name, "routing", version.routing_directory)
-        self._reload_bird(version.routing_directory / "node-bird.conf", node.directory)
+        (new_link := self.directory / "new-link").symlink_to(version.bin_directory)
+        new_link.replace(self._get_link(host_name))
 
     def install_operator_files(self, version):
         self.install_package(OPERATOR, version)
+        self.install_inventory(version)
+
+    def install_inventory(self, version):
+        self._script_directory.unlink(missing_ok=True)
+        self._script_directory.symlink_to(version.routing_directory)
         commands = tomllib.loads((version.routing_directory / "inventory.toml").read_text())
-        del commands["node"]
-        commands.pop("auto_insert", None)  # each procedure decides when the filter is in the path
+        # Without auto_insert, because each procedure decides when the filter is in the path.
+        commands = {key: value for key, value in commands.items() if key.endswith("_command")}
         write_inventory(self._inventory_path, [
             {"name": node.name, "role": node.role, "admin": node.admin_endpoint} for node in self.nodes],
             **commands)
@@ -181,36 +163,28 @@ class BgpFleet(Testbed):
 
     def write_config(self, node, **options):
         defaults = {"interface": NODE_INTERFACE, "keyring": str(self.get_keyring_path(node)),
-                    "admin_listen": node.admin_endpoint, "service": SERVICES}
-        if node is self.filter:
-            defaults |= self._filter_options
-        write_config(node.directory / f"{node.role}.toml", **defaults | options)
+                    "admin_listen": node.admin_endpoint, "service": self.services}
+        write_config(node.config_path, **defaults | self.options[node.role] | options)
 
     def start_bird(self, node):
         with use_cpus(TRAFFIC_CPUS):
             node.start_bird()
 
     def start_application(self, server):
-        self.run_on_node(server, "configure-server")
+        server.host.namespace.run_ip("address flush dev lo scope global")
+        add_service_addresses(server.host.namespace)
         server.application = self.start_module(f"{server.name}-application", server.host.namespace,
                                                "audit.application", server.name)
 
-    def start_route_watcher(self, server):
-        self.write_config(server)
-        server.route_watcher = server.start_process("route", *self.make_command(
-            server.name, "service-route", "watch", server.host.addresses[0], DEFAULT_ADMIN_PORT,
-            "--config", server.directory / "server.toml",
-            *([] if self.has_syntick else ["--keyring-timeout=0"])))
-
     def start_daemon(self, node):
         prefix = self.filter_clock.make_command_prefix() if node is self.filter else []
-        node.daemon = node.start_process("syntick", *prefix, self._get_link(node.name, "bin") / "syntick",
-                                         node.role, "--config", node.directory / f"{node.role}.toml")
+        node.daemon = node.start_process("syntick", *prefix, self._get_link(node.name) / "syntick",
+                                         node.role, "--config", node.config_path)
         self.callback(remove_libfaketime_files, node.daemon.pid)
 
     def make_command(self, host_name, *command):
         """Return a command line that finds `command` among the host's installed files."""
-        directories = [self.directory, *(self._get_link(host_name, kind) for kind in ("routing", "bin"))]
+        directories = [self.directory, self._get_link(host_name)]
         return ["env", f"PATH={':'.join(map(str, directories))}:{os.environ['PATH']}", *command]
 
     def run_on_node(self, node, *command, **options):
@@ -254,14 +228,10 @@ class BgpFleet(Testbed):
         clients.run_ip(f"route add {ROUTER_ADDRESS} dev access src {CLIENT_ADDRESSES[0]}")
         router.run_ip(*(f"route add {address} dev access" for address in CLIENT_ADDRESSES + BANNED_ADDRESSES))
 
-    def _get_link(self, host_name, kind):
-        return self.directory / f"{host_name}.{kind}"
+    def _get_link(self, host_name):
+        return self.directory / f"{host_name}.bin"
 
-    def _replace_link(self, host_name, kind, target):
-        (new_link := self.directory / "new-link").symlink_to(target)
-        new_link.replace(self._get_link(host_name, kind))
-
-    def _reload_bird(self, source_path, directory):
+    def reload_bird(self, source_path, directory):
         shutil.copy(source_path, directory / "new.conf").replace(directory / source_path.name)
         wait_until(lambda: "Reconfigur" in run_command("birdc", "-s", directory / "bird.ctl", "configure",
                                                        expected_code=None).stdout, "BIRD has reloaded")
@@ -272,16 +242,21 @@ class BgpFleet(Testbed):
 
     def _write_ssh(self):
         """Stands in for `ssh -o OPTION HOST COMMAND...`."""
-        filter_route = shlex.join(self.network.router.wrap_command(*self.router.filter_route))
+        router_command = shlex.join(self.network.router.wrap_command(*self.router.route_command))
+        released_command = shlex.join(self.network.router.wrap_command(
+            "filter-route", "--socket", self.router.control_socket, "--config-directory", self.directory))
+        enter_filter = f"nsenter --net={self.filter.host.namespace.path}"
         (self.directory / "ssh").write_text(f"""#!/bin/sh
             host={self.directory}/$3
             shift 3
-            PATH=$host.routing:$host.bin:$PATH
+            PATH={self._script_directory}:$host.bin:$PATH
             [ ! -e $host/unreachable ] || exit 255
-            case $1 in
-              install-keyring) exec install-keyring $host/keyring.toml ;;
-              filter-route) shift && exec {filter_route} "$@" ;;
-              service-route) exec nsenter --net={self.filter.host.namespace.path} "$@" ;;
+            case $1:$2 in
+              install-keyring:) exec install-keyring $host/keyring.toml ;;
+              syntick:router) shift 2 && exec {router_command} "$@" ;;
+              syntick:filter) exec {enter_filter} "$@" --config $host/filter.toml ;;
+              filter-route:*) shift && exec {released_command} "$@" ;;
+              service-route:*) exec {enter_filter} "$@" ;;
               *) exit 127 ;;
             esac\n""")
         (self.directory / "ssh").chmod(0o755)

@@ -14,9 +14,10 @@ from harness.frames import FrameFlood
 from harness.inventory import write_inventory
 from harness.plans import make_flood_plan
 from harness.testbed import Testbed
+from linux.fleet import add_service_addresses
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
 from linux.placement import assign_cpus
-from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
+from linux.router import FILTER_TABLE, configure_router, load_sysctls
 from harness.clock import FakeClock, remove_libfaketime_files
 
 from audit.scheduling import CLIENT_NICENESS, start_pinned
@@ -149,7 +150,7 @@ class KernelDeployment(Deployment):
         placement = self._placement = assign_cpus(cpus[:max(1, len(cpus) * 3 // 4)])
         network = self._network = self.enter_context(Network(len(SERVERS), placement))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
-        network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+        configure_router(network.router)
         for index, address in enumerate(SERVICE_ADDRESSES):
             nexthops = " ".join(f"nexthop via {server.addresses[index]}" for server in network.servers)
             network.router.run_ip(f"route add {address} {nexthops}")
@@ -157,7 +158,8 @@ class KernelDeployment(Deployment):
         network.clients.namespace.run_ip(f"route add blackhole {RAW_CLIENT_ADDRESS}")
         for server in network.servers:
             server.set_cpus(placement.server_cpus)
-            server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
+            load_sysctls(server.namespace, "node-sysctl.conf")
+            add_service_addresses(server.namespace)
             start_pinned(Application, open_listener(self, server.namespace, SERVICE_PORT, 4096), "echo")
             for service in (self.SLOW_SERVICE, self.STOCK_SLOW_SERVICE):
                 _, port = parse_endpoint(service)

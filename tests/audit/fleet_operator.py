@@ -109,12 +109,10 @@ class Operator:
 
     def drain_server(self, server):
         fleet = self._fleet
-        fleet.record_flows(server)
-        drain = server.start_process("drain", *fleet.make_command(server.name, "service-route", "drain"))
+        drain = server.start_process("drain", *fleet.make_command(server.name, "syntick", "server", "drain"))
         time.sleep(2 * FAULT_DURATION_S)
-        status = fleet.has_syntick and fleet.run_command("status", expected_code=None).stdout
-        group_sizes = fleet.router.get_group_sizes()
+        status = fleet.run_command("status", expected_code=None).stdout
+        server_counts = fleet.router.count_servers()
         self._players.send_signal(signal.SIGUSR1)
         fleet.launcher.wait_for_exit(drain, timeout_s=DRAIN_TIMEOUT_S)
-        fleet.router.wait_for_group_size(len(fleet.servers) - 1)
-        return {"group_sizes_with_sessions": group_sizes, "status": status, "flows": fleet.take_flows()}
+        return {"server_counts_with_sessions": server_counts, "status": status}

@@ -5,10 +5,10 @@ import random
 import signal
 import time
 
-from linux.network import SERVICE_ADDRESSES, SERVICES
+from linux.network import SERVICES
 
 from audit.application import PORTS
-from audit.bgp_fleet import VALIDITY_S
+from audit.bgp_fleet import ADDED_SERVICES, VALIDITY_S
 from audit.fleet_operator import FAULT_DURATION_S, SETTLE_TIME_S, Operator
 from audit.players import BANNED_ADDRESSES
 
@@ -19,7 +19,6 @@ STALL_DURATION_S = 4
 BAN_DURATION_S = 4
 CLOCK_ERROR_S = 60
 EMERGENCY_TIMEOUT_S = 2
-ADDED_SERVICES = (f"{SERVICE_ADDRESSES[0]}:{PORTS[1]}", f"[{SERVICE_ADDRESSES[1]}]:{PORTS[1]}")
 
 
 class Operations(Operator):
@@ -32,8 +31,9 @@ class Operations(Operator):
                 self._apply_host_operations()
                 self._apply_syntick_operations()
             self._apply_host_operations()
-            self._apply_operation(self.drain_server, fleet.servers[2])
             if fleet.has_syntick:
+                self._apply_operation(self.protect_both_ports)
+                self._apply_operation(self.drain_server, fleet.servers[2])
                 self._apply_operation(self.remove_filter)
 
     def _apply_syntick_operations(self):
@@ -137,6 +137,9 @@ class Operations(Operator):
         self._reload_services(fleet.nodes, ["invalid"], expected_code=1)
         for node in fleet.nodes:
             fleet.write_config(node)
+
+    def protect_both_ports(self):
+        self._reload_services(self._fleet.servers, SERVICES + ADDED_SERVICES)
 
     def skew_filter_clock(self):
         """`watch` ejects the filter and is killed. Its successor restores the filter."""

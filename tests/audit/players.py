@@ -78,12 +78,14 @@ class Players:
         self._record = record
         self._is_stopping = self._is_draining = False
         self._failed_session_count = 0
+        self._epoch = 0  # SIGUSR2 starts the next. The sessions of the second epoch end with it.
         self._tasks = asyncio.TaskGroup()
 
     async def run_load(self):
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, setattr, self, "_is_stopping", True)
         loop.add_signal_handler(signal.SIGUSR1, setattr, self, "_is_draining", True)
+        loop.add_signal_handler(signal.SIGUSR2, lambda: setattr(self, "_epoch", self._epoch + 1))
         async with self._tasks:
             self._tasks.create_task(self._start_attempts("attempt", ATTEMPT_RATE))
             self._tasks.create_task(self._start_attempts("banned_attempt", BANNED_ATTEMPT_RATE))
@@ -107,6 +109,7 @@ class Players:
             self._tasks.create_task(self._run_attempt(kind, index, time_s))
 
     async def _run_attempt(self, kind, index, scheduled_s):
+        epoch = self._epoch
         is_ipv6, is_banned = random.random() < 0.3, kind == "banned_attempt"
         with socket.socket(socket.AF_INET6 if is_ipv6 else socket.AF_INET) as connection:
             connection.setblocking(False)
@@ -129,14 +132,15 @@ class Players:
                 return
             if self._failed_session_count or index < INITIAL_SESSION_COUNT or index % SESSION_INTERVAL == 0:
                 self._failed_session_count = max(self._failed_session_count - 1, 0)
-                await self._run_session(connection, index, entry.server, entry.start_s)
+                await self._run_session(connection, index, entry.server, epoch)
 
-    async def _run_session(self, connection, index, server, previous_start_s):
+    async def _run_session(self, connection, index, server, epoch):
         await asyncio.sleep(MESSAGE_INTERVAL_S)
-        while not (self._is_stopping or (self._is_draining and server == DRAINED_SERVER)):
+        while not (self._is_stopping or (self._is_draining and server == DRAINED_SERVER)
+                   or epoch == 1 < self._epoch):
             lost_count = count_lost_segments(connection)
-            with self._record.add_entry("message", session=index, previous_start_s=previous_start_s,
-                                        server=server, received=None, error=None) as entry:
+            with self._record.add_entry("message", session=index, server=server, received=None,
+                                        error=None) as entry:
                 try:
                     async with asyncio.timeout(RESPONSE_TIMEOUT_S):
                         await send_message(connection, entry, random.randint(1, MAX_MESSAGE_SIZE))
@@ -145,7 +149,6 @@ class Players:
                     entry.error, entry.lost_count = type(error).__name__, 0
                     self._failed_session_count += 1
                     return
-            previous_start_s = entry.start_s
             await asyncio.sleep(MESSAGE_INTERVAL_S)
             entry.lost_count = count_lost_segments(connection) - lost_count
 

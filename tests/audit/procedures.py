@@ -1,22 +1,18 @@
-"""The procedures of docs/deployment.md and docs/runbook.md, step by step, under a flood.
+"""The procedures of docs/deployment.md and docs/runbook.md, step by step, under a flood."""
 
-An entry "rehash" covers a step that, as the manual says, moves flows to other servers.
-"""
-
-import collections
 import contextlib
-import json
-import runpy
 import signal
 import time
 import tomllib
 
 from harness.waiting import wait_until
-from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
+from linux.router import EXAMPLE_DIRECTORY, configure_router
 
-from audit.bgp_fleet import CLIENT_ADDRESSES, CURRENT_VERSION, ROUTER, VALIDITY_S
+from audit.bgp_fleet import ADDED_SERVICES, CURRENT_VERSION, OPERATOR, VALIDITY_S
 from audit.fleet_operator import FAULT_DURATION_S, Operator
+from audit.released_routing import ReleasedRouting
+from audit.socket_clients import MESSAGE_INTERVAL_S
 from support.fleet import STEPS
 from support.kernel_host import DROP_REPLAY_MEMORY
 
@@ -26,6 +22,10 @@ FILTER_OUTAGE_S = VALIDITY_S / 4
 
 
 class Procedures(Operator):
+    def __init__(self, fleet, record):
+        super().__init__(fleet, record)
+        fleet.services += ADDED_SERVICES
+
     def run_rollout(self):
         fleet = self._fleet
         for index, (family, address) in enumerate(zip(("ipv4", "ipv6"), SERVICE_ADDRESSES)):
@@ -33,13 +33,11 @@ class Procedures(Operator):
                                 ("fib_multipath_hash_policy", 3)]:
                 fleet.network.router.set_sysctl(f"net.{family}.{name}", value)
             nexthops = " ".join(f"nexthop via {server.host.addresses[index]}" for server in fleet.servers)
-            fleet.network.router.run_ip(f"route add {address} {nexthops}")
+            fleet.network.router.run_ip(f"route add {address} metric 1 {nexthops}")
         for server in fleet.servers:
             wait_until(lambda: server.host.namespace.run_command("ss", "-Hltn", "sport = :81"), "a listener")
         with self._apply_load("steady"):
             self._apply_operation(fleet.start_syntick, fleet.servers)
-            for server in fleet.servers:
-                self._apply_operation(fleet.start_route_watcher, server)
             self._apply_operation(self.switch_router)
             fleet.write_config(fleet.filter)
             self._apply_operation(self.start_daemon, fleet.filter)
@@ -49,10 +47,15 @@ class Procedures(Operator):
 
     def run_upgrade_and_rollback(self, released_version):
         fleet = self._fleet
-        with self._start_protected_fleet():
-            self._replace_nodes_routing(CURRENT_VERSION)
-            self._apply_operation(self.remove_filter)
-            self._apply_operation(self.replace_router_files, CURRENT_VERSION)
+        self._released_routing = routing = ReleasedRouting(fleet)
+        current_options, fleet.options = fleet.options, {"filter": {}, "server": {}}
+        routing.install_node_files()
+        routing.start_router()
+        fleet.start_syntick(fleet.nodes)
+        routing.start_watchers()
+        routing.wait_for_groups()
+        with self._apply_load("steady"):
+            self.start_watch()
             self._apply_operation(self.insert_filter)
             for server in fleet.servers:
                 self._apply_operation(self.upgrade_node, server)
@@ -63,10 +66,15 @@ class Procedures(Operator):
             self._apply_operation(time.sleep, FILTER_OUTAGE_S)
             self._apply_operation(self.read_status)
 
-            self._apply_operation(self.remove_filter)
-            self._apply_operation(self.detach_nodes)
-            self._apply_operation(self.replace_router_files, released_version)
-            self._replace_nodes_routing(released_version)
+            routing.stop_watchers()
+            fleet.options = current_options
+            for node in fleet.nodes:
+                fleet.write_config(node)
+                self._apply_operation(self.restart_daemon, node)
+            for operation in (self.remove_filter, self.upgrade_routing, self.insert_filter, self.read_status,
+                              self.remove_filter, self.roll_back_routing, self.remove_peers,
+                              self.detach_nodes):
+                self._apply_operation(operation)
             fleet.install_operator_files(released_version)
             for node in (*fleet.servers, fleet.filter):
                 fleet.install_package(node.name, released_version)
@@ -83,7 +91,6 @@ class Procedures(Operator):
                 if keeps_keyring:
                     self._apply_operation(self.rotate_without_node, server)
                 self._apply_operation(self.boot_server, server)
-            self._apply_operation(self.rebalance_servers)
             self._apply_operation(self.read_status)
 
     def run_filter_restarts(self):
@@ -111,13 +118,13 @@ class Procedures(Operator):
             self._apply_operation(self.insert_filter)
             yield
 
-    def _replace_nodes_routing(self, version):
-        for node in self._fleet.nodes:
-            self._apply_operation(self.replace_node_routing, node, version)
+    def _wait_for_feeds(self):
+        wait_until(lambda: all(server.fetch_status()["directory"]["is_complete"]
+                               for server in self._fleet.servers), "every directory is complete")
 
-    def _count_buckets(self):
-        entries = json.loads(self._fleet.network.router.run_command("ip", "-json", "nexthop", "bucket"))
-        return list(collections.Counter(entry["bucket"]["nhid"] for entry in entries).values())
+    def _count_forwarded_packets(self):
+        return sum(server.fetch_status()["counters"]["forwarding"]["forwarded"]
+                   for server in self._fleet.servers)
 
     def _is_announcing(self, node):
         return "blackhole" in node.host.namespace.run_command("ip", "route", "show", "table", "all")
@@ -129,34 +136,64 @@ class Procedures(Operator):
         return {"output": self._fleet.run_command("status").stdout}
 
     def switch_router(self):
+        """From a static route with another hash."""
+        router = self._fleet.router
+        self._wait_for_feeds()
+        router.wait_for_server_count(2 * len(self._fleet.servers))  # of both routes
+        configure_router(router.namespace)
+        router.namespace.run_ip(*(f"route delete {address} metric 1" for address in SERVICE_ADDRESSES))
+        wait_until(self._count_forwarded_packets, "a moved flow")
+
+    def upgrade_routing(self):
         fleet, router = self._fleet, self._fleet.router
-        wait_until(lambda: router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
-        with self._record.add_entry("rehash") as entry:
-            router.configure_host()
-            router.start_group_synchronizer()
-            router.wait_for_group_size(len(fleet.servers))
-        entry.bucket_counts = self._count_buckets()
+        self._wait_for_feeds()
+        self._released_routing.stop_router()
+        for node in fleet.nodes:
+            fleet.reload_bird(EXAMPLE_DIRECTORY / "node-bird.conf", node.directory)
+        configure_router(router.namespace)
+        fleet.reload_bird(EXAMPLE_DIRECTORY / "router-bird.conf", fleet.directory)
+        router.wait_for_sessions(len(fleet.nodes))
+        router.wait_for_server_count(len(fleet.servers))
+        self._players.send_signal(signal.SIGUSR2)
+        router.namespace.run_ip("nexthop flush")
+        wait_until(self._count_forwarded_packets, "a moved flow")
+        fleet.install_inventory(CURRENT_VERSION)
+        self.restart_watch()
 
-    def replace_router_files(self, version):
-        fleet = self._fleet
-        fleet.install_router_files(version)
-        fleet.launcher.kill_process(fleet.router.group_synchronizer)
-        fleet.router.start_group_synchronizer()
-        wait_until(lambda: fleet.router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
+    def roll_back_routing(self):
+        """The saved buckets return the older sessions to their servers. The newer ones end by themselves."""
+        routing = self._released_routing
+        routing.start_router()
+        routing.wait_for_groups()
+        routing.install_node_files()
+        routing.wait_for_groups()
+        time.sleep(FAULT_DURATION_S)
+        self._players.send_signal(signal.SIGUSR2)
 
-    def replace_node_routing(self, node, version):
+    def remove_peers(self):
+        def has_forwarding_ended():
+            old_count = self._count_forwarded_packets()
+            time.sleep(2 * MESSAGE_INTERVAL_S + FAULT_DURATION_S)  # longer than any session stays idle
+            return self._count_forwarded_packets() == old_count
+
         fleet = self._fleet
-        fleet.install_node_routing(node, version)
-        if node is not fleet.filter:
-            fleet.launcher.kill_process(node.route_watcher)
-            fleet.start_route_watcher(node)
+        wait_until(has_forwarding_ended, "the end of the moved sessions")
+        fleet.options = {"filter": {}, "server": {}}
+        for node in fleet.nodes:
+            fleet.write_config(node)
+        for server in fleet.servers:
+            self.restart_daemon(server)
+        self._released_routing.start_watchers()
 
     def upgrade_node(self, node):
         self._fleet.install_package(node.name, CURRENT_VERSION)
         self.restart_daemon(node)
 
     def upgrade_operator(self):
-        self._fleet.install_operator_files(CURRENT_VERSION)
+        self._fleet.install_package(OPERATOR, CURRENT_VERSION)
+        self.restart_watch()
+
+    def restart_watch(self):
         self._fleet.launcher.stop_process(self._watch)
         self.start_watch()
 
@@ -177,14 +214,12 @@ class Procedures(Operator):
     def shut_down_server(self, server, keeps_keyring):
         """A keyring under /run does not outlast a reboot."""
         fleet = self._fleet
-        for process in (server.route_watcher, server.application, server.daemon):
+        for process in (server.application, server.daemon):
             fleet.launcher.kill_process(process)
         fleet.launcher.stop_process(server.bird)
         fleet.run_on_node(server, "syntick", "server", "detach", "--force", "--interface", NODE_INTERFACE)
         fleet.run_on_node(server, *DROP_REPLAY_MEMORY)
         fleet.run_on_node(server, "nft", "flush ruleset")
-        with server.host.namespace.enter():  # a reboot clears /run
-            runpy.run_path(SERVICE_ROUTE)["set_flag"]("draining", False)
         if not keeps_keyring:
             fleet.get_keyring_path(server).unlink()
 
@@ -195,14 +230,9 @@ class Procedures(Operator):
     def boot_server(self, server):
         """Its application listens before its daemon runs, and its sshd starts last."""
         fleet = self._fleet
-        # A lookup marks its bucket as busy, as a full-size load does all of them.
-        fleet.network.router.run_ip(*(
-            f"route get {SERVICE_ADDRESSES[0]} from {CLIENT_ADDRESSES[0]} iif filters "
-            f"ipproto tcp sport {port}" for port in range(1, 25_000)))
         with fleet.cut_ssh(server):
             fleet.start_bird(server)
             fleet.start_application(server)
-            fleet.start_route_watcher(server)
             time.sleep(2 * FAULT_DURATION_S)
             fleet.start_daemon(server)
             wait_until(server.fetch_status, "the daemon answers")
@@ -211,22 +241,13 @@ class Procedures(Operator):
         expected_generation = self._read_master()["generation"]
         wait_until(lambda: self._is_announcing(server), "the announcement")
         generation = server.fetch_status()["keyring"]["generation"]
-        fleet.router.wait_for_group_size(len(fleet.servers))
+        fleet.router.wait_for_server_count(len(fleet.servers))
         return {"has_current_keyring": generation >= expected_generation}
-
-    def rebalance_servers(self):
-        fleet = self._fleet
-        old_status = self.read_status()
-        with self._record.add_entry("rehash") as entry:
-            fleet.network.router.run_command(*fleet.make_command(
-                ROUTER, "sync-server-groups", fleet.router.control_socket, "--rebalance"))
-        entry.bucket_counts = self._count_buckets()
-        return old_status
 
     def reboot_filter(self, node):
         """`watch` delivers its keyring."""
         fleet = self._fleet
-        fleet.run_on_node(node, "service-route", "withdraw")
+        fleet.run_on_node(node, "syntick", "filter", "withdraw", "--config", node.config_path)
         self._is_inserted = False
         fleet.router.wait_for_filter_route(is_expected=False)
         for process in (node.daemon, node.bird):

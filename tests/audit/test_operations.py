@@ -63,26 +63,8 @@ def assert_none(record, entries, description):
         raise AssertionError(f"{len(entries)} {description}: {dict(counts)}; the first: {entries[0]}")
 
 
-def is_rehashed(record, entry):
-    """Return whether the router moved flows during the connection, which was reset at its next exchange."""
-    start_s = entry.previous_start_s if entry.kind == "message" else entry.start_s
-    return entry.error == "ConnectionResetError" and any(
-        start_s <= rehash.end_s and rehash.start_s <= entry.end_s
-        and entry.start_s <= rehash.end_s + DEADLINE_S
-        for rehash in record.select_entries("rehash"))
-
-
 def is_exempt(record, attempt):
     """The failures that docs/guarantees.md and the runbook state."""
-    # connect() itself reports a reset that arrives before the client has read its result.
-    is_refused = attempt.error == "ConnectionRefusedError" or (
-        attempt.error == "ConnectionResetError" and (attempt.connected_s is None or has_cookie(attempt)))
-    if is_refused and is_during(attempt, [
-            drain for drain in select_operations(record, "drain_server")
-            if [attempt.address, attempt.client_port, attempt.port] in drain.flows]):
-        return True
-    if is_rehashed(record, attempt):
-        return True
     if not has_cookie(attempt):
         return False
     if attempt.waits_for_greeting and attempt.error == "TimeoutError" and is_during(
@@ -107,8 +89,7 @@ def check_validity(record):
 def check_sessions(record):
     """P2 and P7: no fault or command ends a session or alters a byte."""
     messages = record.select_entries("message")
-    assert_none(record, [message for message in messages if not is_served(message)
-                         and not is_rehashed(record, message)], "messages failed")
+    assert_none(record, [message for message in messages if not is_served(message)], "messages failed")
     session_count = len({message.session for message in messages})
     assert session_count > INITIAL_SESSION_COUNT
     slowest_s = max(message.end_s - message.start_s for message in messages)
@@ -134,9 +115,8 @@ def check_attempts(record):
     failures = [attempt for attempt in attempts if not is_served(attempt)]
     assert_none(record, [attempt for attempt in failures if not is_exempt(record, attempt)], "failed")
     counts = collections.Counter(record.select_entries("deliveries")[0].request_ids)
-    assert_none(record, [attempt for attempt in attempts if counts[attempt.request_id] not in (
-        (0, 1) if is_rehashed(record, attempt) else (is_served(attempt),))],
-        "requests with a wrong delivery count")
+    assert_none(record, [attempt for attempt in attempts if counts[attempt.request_id] != is_served(attempt)],
+                "requests with a wrong delivery count")
     errors = collections.Counter(attempt.error for attempt in failures)
     return (f"{len(attempts) - len(failures)} of {len(attempts)} served once, "
             f"{sum(map(has_cookie, attempts))} cookies; documented failures: {dict(errors)}")
@@ -190,18 +170,16 @@ def check_bans(record):
 
 
 def check_drain(record):
-    """The route stays until the last session has ended. check_sessions covers the other servers'."""
+    """The route goes at once, and nobody is refused. check_sessions covers the sessions that move."""
     [drain] = select_operations(record, "drain_server")
-    assert drain.group_sizes_with_sessions == [len(SERVERS)] * 2
-    refusals = [not is_served(attempt) for attempt in select_attempts(record, [drain])]
-    assert 0 < sum(refusals) < len(refusals) / 2, "the server's share is a third"
-    if drain.is_inserted:
-        assert f"{DRAINED_SERVER}: is draining" in drain.status and "firewall" not in drain.status
+    assert drain.server_counts_with_sessions == [len(SERVERS) - 1] * 2
+    assert all(map(is_served, select_attempts(record, [drain])))
+    assert f"{DRAINED_SERVER}: is draining" in drain.status and "firewall" not in drain.status
     assert any(message.start_s > drain.start_s + 2
                for message in record.select_entries("message", server=DRAINED_SERVER))
     attempts = [attempt for attempt in record.select_entries("attempt") if attempt.start_s > drain.end_s]
     assert attempts and all(is_served(attempt) and attempt.server != DRAINED_SERVER for attempt in attempts)
-    return f"withdrawn after its sessions, and then all {len(attempts)} attempts served by the others"
+    return f"withdrawn before its sessions ended, and then all {len(attempts)} attempts served by the others"
 
 
 def check_watch(record):
@@ -287,9 +265,8 @@ def check_stock_equivalence(record, stock_record):
     return f"{dict(counts)} with syntick, {dict(stock_counts)} without"
 
 
-HOST_CHECKS = [check_sessions, check_forwarding, check_attempts, check_deadlines, check_stalls, check_bans,
-               check_drain]
-CHECKS = [*HOST_CHECKS, check_watch, check_routes, check_emergency_rotations, check_lease]
+HOST_CHECKS = [check_sessions, check_forwarding, check_attempts, check_deadlines, check_stalls, check_bans]
+CHECKS = [*HOST_CHECKS, check_drain, check_watch, check_routes, check_emergency_rotations, check_lease]
 
 
 @contextlib.contextmanager

@@ -1,5 +1,7 @@
 """Checks what players saw during audit.procedures against what the manual says that each one costs."""
 
+import collections
+
 import pytest
 
 from audit.bgp_fleet import VALIDITY_S, Version
@@ -8,13 +10,11 @@ from audit.players import DRAINED_SERVER
 from audit.procedures import Procedures
 from audit.record import run_checks
 from audit.test_operations import (assert_none, check_attempts, check_deadlines, check_filter_restarts,
-                                   check_routes, check_sessions, is_served, record_fleet, select_operations)
+                                   check_routes, check_sessions, record_fleet, select_operations)
 from audit.test_promises import DEADLINE_S
 from support.release import get_released_sources, get_released_syntick
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
-
-BUCKET_COUNT = 4096
 
 
 def check_ejections(record):
@@ -33,22 +33,19 @@ def check_verdicts(record):
     return f"{len(commands)} verified"
 
 
-def check_rehash(record):
-    """Flows move once, and every server then has its share."""
-    [rehash] = record.select_entries("rehash")
-    assert len(rehash.bucket_counts) == 2 * len(SERVERS)
-    assert min(rehash.bucket_counts) == BUCKET_COUNT // len(SERVERS)
-    attempts = [attempt for attempt in record.select_entries("attempt") if attempt.start_s > rehash.end_s]
-    assert {attempt.server for attempt in attempts} == set(SERVERS)
-    reset_count = sum(not is_served(message) for message in record.select_entries("message"))
-    return f"{reset_count} sessions reset by a step of {rehash.end_s - rehash.start_s:.1f} s"
+def check_shares(record):
+    """After the last change of the routes, every server gets new clients."""
+    change = select_operations(record, "switch_router", "boot_server")[-1]
+    counts = collections.Counter(attempt.server for attempt in record.select_entries("attempt")
+                                 if attempt.start_s > change.end_s)
+    assert min(counts[name] for name in SERVERS) > counts.total() / 6, counts
+    return f"{dict(counts)}"
 
 
 def check_boots(record):
     """A server has the current keyring when it announces, whether it boots with none or an old one."""
     boots = select_operations(record, "boot_server")
     assert [(boot.node, boot.has_current_keyring) for boot in boots] == [(DRAINED_SERVER, True)] * 2
-    assert f"{DRAINED_SERVER}: is idle" in select_operations(record, "rebalance_servers")[0].output
     return "routed after " + " and ".join(f"{boot.end_s - boot.start_s:.1f} s" for boot in boots)
 
 
@@ -83,7 +80,7 @@ CHECKS = [check_sessions, check_attempts, check_deadlines, check_routes, check_e
 def test_rollout(tmp_path):
     with record_fleet(tmp_path, {}) as (fleet, record):
         Procedures(fleet, record).run_rollout()
-    run_checks([*CHECKS, check_rehash], record)
+    run_checks([*CHECKS, check_shares], record)
 
 
 def test_upgrade_and_rollback(tmp_path):
@@ -96,7 +93,7 @@ def test_upgrade_and_rollback(tmp_path):
 def test_server_reboots(tmp_path):
     with record_fleet(tmp_path, {}) as (fleet, record):
         Procedures(fleet, record).run_server_reboots()
-    run_checks([*CHECKS, check_boots, check_rehash], record)
+    run_checks([*CHECKS, check_boots, check_shares], record)
 
 
 def test_filter_restarts(tmp_path):

@@ -26,7 +26,7 @@ TEST(MessagesTest, SurviveAnyDivisionOfTheStream) {
   Bytes stream;
   append_hello(stream, kHello);
   append_claims(stream, claims, 124);
-  append_checkpoint(stream, {125, true});
+  append_checkpoint(stream, {125, true, 7, true});
   for (const size_t piece_size : {1, 7, 16384}) {
     const std::vector<Message> messages = parse_stream(stream, piece_size);
     ASSERT_EQ(messages.size(), 5);
@@ -35,7 +35,7 @@ TEST(MessagesTest, SurviveAnyDivisionOfTheStream) {
     for (const size_t index : {1, 2, 3})
       std::ranges::copy(std::get<std::vector<Claim>>(messages[index]), std::back_inserter(parsed_claims));
     EXPECT_EQ(parsed_claims, claims);
-    EXPECT_EQ(std::get<Checkpoint>(messages[4]), (Checkpoint{125, true}));
+    EXPECT_EQ(std::get<Checkpoint>(messages[4]), (Checkpoint{125, true, 7, true}));
   }
 }
 
@@ -67,6 +67,7 @@ TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {
       {true, mapped_flow, "IPv4-mapped"},
       {true, {3, 0, 9, 0x80, 0, 0, 0, 0, 0, 0, 0, 0}, "time_ms 9223372036854775808"},
       {true, {3, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, "more than 17 bytes"},
+      {true, {3, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0, 4}, "flags 4"},
   };
   for (const auto& [has_hello, bytes, error] : cases) {
     Bytes stream;

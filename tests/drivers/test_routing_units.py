@@ -1,10 +1,9 @@
-"""A server with the routing examples' units, under Debian 13's systemd, networkd and BIRD."""
+"""A server with the routing examples, under Debian 13's systemd, networkd, BIRD and FRR."""
 
 import contextlib
 import json
 import pathlib
 import shutil
-import time
 
 import pytest
 
@@ -23,35 +22,48 @@ from support.waiting import wait_until
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
 
 ADDRESS_PREFIXES = get_subnet_prefixes(SERVER_LINK, 1)
-# Longer than the router waits after a withdrawal.
-OBSERVATION_TIME_S = 10
+EXAMPLE_PATHS = {"node-bird.conf": "etc/bird/bird.conf", "site-bird.conf": "etc/bird/site-bird.conf",
+                 "host-bird.conf": "etc/bird/host-bird.conf", "node-frr.conf": "etc/frr/frr.conf",
+                 "networkd.conf": "etc/systemd/networkd.conf.d/syntick.conf"}
 
 
 def install_server(root):
     """The steps of docs/deployment.md, on a host whose eth0 has no address yet."""
-    install_system(root, find_package(), ["bird2", "dbus", "iproute2", "nftables", "procps", "python3"])
+    install_system(root, find_package(), ["bird2", "dbus", "frr", "iproute2", "procps", "python3"])
     shutil.copytree(EXAMPLE_DIRECTORY / "systemd", root / "etc/systemd/system", dirs_exist_ok=True)
-    for name in ("configure-server", "service-route"):
-        shutil.copy(EXAMPLE_DIRECTORY / name, root / "usr/local/sbin")
     shutil.copy(pathlib.Path(__file__).with_name("echo_server.py"), root / "usr/local/sbin")
-    files = {
-        "etc/bird/bird.conf": (EXAMPLE_DIRECTORY / "node-bird.conf").read_text(),
-        "etc/bird/router-address.conf": "define ROUTER = 198.18.1.254;\n",
-        "etc/systemd/networkd.conf.d/syntick.conf": (EXAMPLE_DIRECTORY / "networkd.conf").read_text(),
-        "etc/syntick/server.toml": f"service = {json.dumps(SERVICES)}\n",
+    files = {path: (EXAMPLE_DIRECTORY / name).read_text() for name, path in EXAMPLE_PATHS.items()} | {
+        "etc/frr/daemons": (root / "etc/frr/daemons").read_text().replace("bgpd=no", "bgpd=yes").replace(
+            "bfdd=no", "bfdd=yes"),
+        "etc/syntick/server.toml":
+            f'service = {json.dumps(SERVICES)}\ninterface = "eth0"\nannounce_table = 100\n',
         "etc/systemd/network/eth0.network": "[Match]\nName=eth0\n[Network]\nGateway=198.18.1.254\n"
         "Gateway=2001:db8:1::fe\n" + "".join(f"Address={prefix}\n" for prefix in ADDRESS_PREFIXES),
+        "etc/systemd/network/lo.network": "[Match]\nName=lo\n[Network]\nKeepConfiguration=static\n"
+        f"Address={SERVICE_ADDRESSES[0]}/32\nAddress={SERVICE_ADDRESSES[1]}/128\n",
         "etc/systemd/system/application.service":
             f"[Service]\nExecStart=python3 /usr/local/sbin/echo_server.py {SERVICE_PORT}\n"
             "[Install]\nWantedBy=multi-user.target\n"}
     for name, text in files.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).write_text(text)
-    run_command("systemctl", "--root", root, "enable", "application", "configure-server",
-                "service-route-watch")
+    run_command("systemctl", "--root", root, "enable", "application", "configure-router")
+    run_command("systemctl", "--root", root, "disable", "frr")
+    shutil.copy(EXAMPLE_DIRECTORY / "router-rules", root / "etc/syntick")
 
 
-def test_a_server_enters_the_path_at_boot_and_stays_across_a_restart_of_networkd(tmp_path, tmp_path_factory):
+def test_a_server_enters_the_path_with_bird_and_frr_and_stays_across_a_restart_of_networkd(
+        tmp_path, tmp_path_factory, keyring_path):
+    def wait_for_server_count(count):
+        wait_until(lambda: router.count_servers() == [count] * 2, "the routes", timeout_s=START_TIMEOUT_S)
+
+    def count_announcements():
+        return system.run_command("journalctl", "--unit", "syntick-server").count("announced ")
+
+    def restart_networkd():
+        system.run_command("systemctl", "restart", "systemd-networkd")
+        system.run_command("/usr/lib/systemd/systemd-networkd-wait-online", "--interface=eth0")
+
     install_server(root := tmp_path / "root")
     with Network(0) as network, Launcher(tmp_path) as launcher, contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, root)
@@ -65,27 +77,29 @@ def test_a_server_enters_the_path_at_boot_and_stays_across_a_restart_of_networkd
 
         wait_until(lambda: "Cannot determine router ID" in system.run_command("journalctl", "--unit", "bird"),
                    "BIRD to start before the address is there", timeout_s=START_TIMEOUT_S)
-        system.run_command("systemctl", "enable", "--now", "systemd-networkd", "service-route-watch")
-        wait_until(lambda: router.get_group_sizes() == [1, 1], "both routes", timeout_s=START_TIMEOUT_S)
-        assert "dropping the service's" in system.run_command("journalctl", "--unit", "service-route-boot")
+        system.install_file("/run/syntick/keyring.toml", keyring_path.read_text())
+        system.run_command("systemctl", "enable", "--now", "systemd-networkd", "syntick-server")
+        wait_for_server_count(1)
         client = network.workstation.namespace
         sessions = [stack.enter_context(open_connection(client, (address, SERVICE_PORT)))
                     for address in SERVICE_ADDRESSES]
 
-        def list_routes():
-            return system.run_command("ip", "route", "show", "table", "all", "type", "blackhole").splitlines()
-
-        # Without the watcher, which would restore them, the routes depend on networkd.conf alone.
-        system.run_command("systemctl", "kill", "--signal=SIGSTOP", "service-route-watch")
-        system.run_command("systemctl", "restart", "systemd-networkd")
-        time.sleep(OBSERVATION_TIME_S)
-        assert len(list_routes()) == len(SERVICE_ADDRESSES)
-        system.run_command("systemctl", "kill", "--signal=SIGCONT", "service-route-watch")
-
+        restart_networkd()
+        assert system.run_command("ip", "route", "show", "table", "all").count("blackhole") == 2
+        assert count_announcements() == 2
+        for family in ("-4", "-6"):  # the router's unit, which does no harm on a server
+            assert "lookup 100" in system.run_command("ip", family, "rule")
         system.run_command("rm", "/etc/systemd/networkd.conf.d/syntick.conf")
-        system.run_command("systemctl", "restart", "systemd-networkd")
-        wait_until(lambda: system.run_command("journalctl", "-u", "service-route-watch").count("announced")
-                   >= 2 and len(list_routes()) == len(SERVICE_ADDRESSES), "the watcher to restore the routes",
-                   timeout_s=START_TIMEOUT_S)
+        restart_networkd()
+        wait_until(lambda: count_announcements() >= 4, "the routes' restoration", timeout_s=START_TIMEOUT_S)
+
+        system.run_command("systemctl", "stop", "bird")
+        wait_for_server_count(0)
+        system.run_command("systemctl", "start", "frr")
+        wait_for_server_count(1)
+        wait_until(lambda: " Up " in router.run_birdc("show bfd sessions"), "BFD", timeout_s=START_TIMEOUT_S)
         for session in sessions:
             check_echo(session)
+            session.close()
+        system.run_command("syntick", "server", "drain")
+        wait_for_server_count(0)

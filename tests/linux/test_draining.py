@@ -10,7 +10,8 @@ import pytest
 
 from harness.clock import FakeClock
 from harness.launcher import Launcher
-from linux.router import EXAMPLE_DIRECTORY, start_bird
+from linux.fleet import write_bird_files
+from linux.router import start_bird
 from support.kernel_host import SERVICE_PORT, SERVICES, Application, check_echo, close_listener
 from support.linux_clients import ClientStream
 from support.peer_fleet import SERVICE_ADDRESSES, PeerFleet, check_sessions
@@ -141,6 +142,7 @@ def test_with_peers_a_drain_withdraws_at_once_and_refuses_nobody(create_fleet):
     fleet.start_daemons(announce_table=TABLE)
     sessions = fleet.open_sessions(10)
     wait_until_announced(draining)
+    wait_until(lambda: draining.get_peer(other)["has_route"], "the other server's route")
     drain = start_drain(fleet, draining)
     assert list_announced(draining) == []
 
@@ -153,6 +155,21 @@ def test_with_peers_a_drain_withdraws_at_once_and_refuses_nobody(create_fleet):
     close_sessions(sessions)
     check_drained(drain)
     check_sessions(new_sessions)
+
+
+def test_servers_that_all_drain_keep_a_route_for_their_sessions(create_fleet):
+    fleet = create_fleet(server_count=2)
+    first, last = fleet.servers
+    fleet.start_daemons(announce_table=TABLE)
+    fleet.set_next_hops(first)
+    sessions = fleet.open_sessions(2)
+    wait_until(lambda: first.get_peer(last)["has_route"], "the other server's route")
+    drain = start_drain(fleet, first)
+    wait_until_announced(first, [])
+    last.run_syntick("server", "drain")
+    wait_until_announced(first)
+    close_sessions(sessions)
+    check_drained(drain)
 
 
 def test_the_last_server_serves_new_clients_although_it_is_draining(create_fleet):
@@ -280,9 +297,8 @@ def test_behind_bird_with_plain_ecmp_nobody_notices_a_drain_of_every_server(crea
     start_bird(launcher, "router", fleet.router, directory / "bird.conf")
     for index, server in enumerate(fleet.servers):
         (path := directory / str(index)).mkdir()
-        (path / "router-address.conf").write_text(f"define ROUTER = 198.18.{index + 1}.254;\n")
-        (path / "bird.conf").write_text((EXAMPLE_DIRECTORY / "node-bird.conf").read_text())
-        start_bird(launcher, f"server{index}", server.namespace, path / "bird.conf")
+        write_bird_files(path, f"198.18.{index + 1}.254", server.addresses[1])
+        start_bird(launcher, f"server{index}", server.namespace, path / "node-bird.conf")
     fleet.start_daemons(announce_table=TABLE)
     wait_for_next_hops(3)
 

@@ -24,7 +24,7 @@ FAULTS = {
     "half of forwarding": f"{FORWARDED_SEGMENTS} tcp sport & 1 == 0",
     "a tenth of SYN-ACKs": f"{FILTER_SYN_ACKS} jhash tcp dport mod 10 seed 1 == 0",
 }
-# As configure-router has them for the operator's interface. The workstation shares the clients'.
+# As router.nft has them for the operator's interface. The workstation shares the clients'.
 CONTROL_RULES = "; ".join(f"iifname clients {family} dscp 3 mark set 0x5c3" for family in ("ip", "ip6"))
 FLOOD_RATE = 30_000
 # As in docs/commands.md.
@@ -55,8 +55,7 @@ def run_fault(tier, seed):
     is_older_than_watch, is_on_router = generator.random() < 0.5, generator.random() < 0.5
 
     for command, nodes in (("remove", tier.fleet.filters), ("insert", filters)):
-        tier.router.namespace.run_command(*tier.router.filter_route, command,
-                                          *(node.host.addresses[0] for node in nodes))
+        tier.router.run_route_command(command, *(node.host.addresses[0] for node in nodes))
     tier.set_inventory_keys(probe_namespace="" if is_on_router else tier.network.workstation.namespace.path)
     fault = drop_frames(tier, filters[0], fault_name)
     with contextlib.ExitStack() as stack:
@@ -87,8 +86,7 @@ def run_fault(tier, seed):
               f"named after {naming_delays_s} s; filters={len(filters)} "
               f"players={player_rate} flood={flood_kind} older={is_older_than_watch} router={is_on_router}")
         assert [event["node"] for event in watch.get_events("ejected")] == [filters[0].name], watch.read_log()
-        states = tier.router.namespace.run_command(*tier.router.filter_route, "status",
-                                                   *(node.host.addresses[0] for node in filters))
+        states = tier.router.run_route_command("status", *(node.host.addresses[0] for node in filters))
         assert states.count("in_path") == len(filters) - 1
 
 
@@ -108,7 +106,7 @@ def test_each_fault_is_ejected_within_its_deadline(tmp_path, tmp_path_factory):
     """The simulation asserts each delay. Here the median decides, so that one stall does not."""
     def measure_delay_s(fault_name):
         node = tier.fleet.filters[0]
-        tier.router.namespace.run_command(*tier.router.filter_route, "restore", node.host.addresses[0])
+        tier.router.run_route_command("restore", node.host.addresses[0])
         with tier.start_watch(), drop_frames(tier, node, fault_name):
             start_s = time.monotonic()
             wait_for_ejection(tier, node)

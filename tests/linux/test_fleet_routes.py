@@ -9,11 +9,9 @@ import time
 
 import pytest
 
-from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from linux.sessions import Sessions
-from support.echo_fleet import read_log
-from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
+from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier, read_log
 from support.fleet import parse_events
 from support.waiting import wait_until
 
@@ -87,7 +85,7 @@ def test_two_watches_eject_a_broken_data_path_and_restore_it(lab, match):
         assert lab.get_route_state() == "ejected"
     watches[1].wait_for_event("restored")
     assert lab.get_route_state() == "in_path"
-    assert lab.router.get_group_sizes() == [2, 2]
+    assert lab.router.count_servers() == [2, 2]
     assert sessions.finish_sessions().errors == []
 
 
@@ -139,9 +137,8 @@ def test_ack_flood_is_named_by_status_and_watch(lab):
 def test_a_removed_filter_is_inserted_again(lab, changes_mac_address):
     router, host = lab.network.router, lab.network.filter
     router.set_sysctl("net.ipv6.neigh.filters.base_reachable_time_ms", 600_000)  # outlasts a slow run
-    host.namespace.set_sysctl(f"net.ipv4.conf.{NODE_INTERFACE}.arp_notify", 1)  # shortens the wait below
     lab.run_text("insert")
-    router.run_command(*lab.router.filter_route, "remove", host.addresses[0])  # without the drain
+    lab.router.run_route_command("remove", host.addresses[0])  # without the drain
     if changes_mac_address:
         mac_address = "02:00:00:00:02:77"
         host.namespace.run_ip(f"link set {NODE_INTERFACE} address {mac_address}")
@@ -169,8 +166,8 @@ def test_an_unready_server_blocks_an_insertion_only_while_it_is_routed(lab):
     server.start_daemon()
     wait_until(lambda: ":81" in str(server.fetch_status().get("problems")), "the server is not ready")
     assert not lab.run_json("insert", expected_code=1)["safe"]
-    server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")  # starts no drain
-    lab.router.wait_for_group_size(1)
+    lab.launcher.stop_process(server.bird)  # starts no drain
+    lab.router.wait_for_server_count(1)
     assert lab.run_json("insert")["inserted"] and lab.run_json("status")["healthy"]
 
 
@@ -184,8 +181,8 @@ def test_a_silent_server_blocks_only_while_it_is_routed(tmp_path, tmp_path_facto
         server = lab.fleet.servers[0]
         lab.launcher.stop_process(server.daemon)
         assert not lab.run_json("insert", expected_code=1)["safe"]
-        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
-        lab.router.wait_for_group_size(2)
+        lab.launcher.stop_process(server.bird)
+        lab.router.wait_for_server_count(2)
         server.host.namespace.run_ip(f"link set {NODE_INTERFACE} down")
         assert lab.run_json("insert")["verified"]
         status = lab.run_json("status")
@@ -197,7 +194,7 @@ def test_status_puts_no_player_at_risk_for_a_filter_outside_the_path(lab):
     lab.fleet.insert_filter()
     lab.launcher.stop_process(lab.fleet.filter.daemon)
     assert lab.run_json("status", expected_code=1)["share_at_risk"] == 1
-    lab.network.router.run_command(*lab.router.filter_route, "eject", lab.network.filter.addresses[0])
+    lab.router.run_route_command("eject", lab.network.filter.addresses[0])
     status = lab.run_json("status", expected_code=1)
     assert (status["share_at_risk"], status["players"]) == (0, "connecting")
     assert [problem["node"] for problem in status["problems"]] == ["filter1"]
@@ -217,9 +214,9 @@ def test_watch_restores_a_rebooted_filter_unless_it_was_removed(tmp_path, tmp_pa
         lab.router.wait_for_filter_route(is_expected=False)
         # `remove` needs only one of the two.
         if removal == "router":
-            lab.network.router.run_command(*lab.router.filter_route, "remove", node.host.addresses[0])
+            lab.router.run_route_command("remove", node.host.addresses[0])
         elif removal == "filter":
-            node.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
+            node.run_filter_command("withdraw")
         time.sleep(2)  # `watch` reads the routes once a second
         node.start_daemon()
         node.wait_until_ready()
@@ -247,13 +244,13 @@ def test_withdrawn_unready_servers_do_not_delay_a_restoration(tmp_path, tmp_path
         lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
         lab.run_text("insert")
         for server in lab.fleet.servers[:2]:
-            server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
+            lab.launcher.stop_process(server.bird)
             lab.launcher.stop_process(server.daemon)
             server.arguments = (f"--service={SERVICE_ADDRESSES[0]}:81",)  # has no listener
             server.start_daemon()
             wait_until(lambda: ":81" in str(server.fetch_status().get("problems")), "the server is not ready")
-        lab.router.wait_for_group_size(1)
-        lab.network.router.run_command(*lab.router.filter_route, "eject", lab.network.filter.addresses[0])
+        lab.router.wait_for_server_count(1)
+        lab.router.run_route_command("eject", lab.network.filter.addresses[0])
         lab.start_watch().wait_for_event("restored")
 
 
@@ -280,7 +277,7 @@ def add_service(lab, *services, probe_ports=()):
         node.arguments = tuple(f"--service={service}" for service in services)
         node.start_daemon()
         node.wait_until_ready()
-    lab.router.wait_for_group_size(len(lab.fleet.servers))
+    lab.router.wait_for_server_count(len(lab.fleet.servers))
 
 
 @pytest.mark.parametrize("is_idle", [False, True])

@@ -9,8 +9,7 @@ import pytest
 
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT
 from linux.sessions import Sessions
-from support.echo_fleet import read_log
-from support.filter_tier import FilterTier
+from support.filter_tier import FilterTier, read_log
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]

@@ -28,24 +28,22 @@ SHIPPED_RECEIVE_INTERVAL = "rx interval 10 ms"
 class FilterBed(Testbed):
     def start_fleet(self, tolerates_stalls):
         self.network = self.enter_context(Network(1))
-        self.fleet = Fleet(self.network, self.launcher, self.directory)
+        self.fleet = Fleet(self.network, self.launcher, self.directory, has_peers=False)
+        self.fleet.start_daemons()
         self.router, self.host = self.fleet.router, self.network.filter.namespace
         if tolerates_stalls:  # of the filter's BIRD on a busy machine; the other direction stays as shipped
             text = self.router.configuration.read_text()
             self.router.configuration.write_text(text.replace(SHIPPED_RECEIVE_INTERVAL, "rx interval 100 ms"))
-            self.run_birdc("configure")
+            self.router.reload_speaker()
         self.fleet.create_keyring()
         for node in self.fleet.nodes:
             node.wait_until_ready()
-        self.router.wait_for_group_size(1)
+        self.router.wait_for_server_count(1)
         self.fleet.insert_filter()
-
-    def run_birdc(self, command):
-        return self.network.router.run_command("birdc", "-s", self.router.control_socket, command)
 
     def get_bfd_timeout_s(self):
         """After which the router withdraws a silent filter."""
-        rows = map(str.split, self.run_birdc("show bfd sessions").splitlines())
+        rows = map(str.split, self.router.run_birdc("show bfd sessions").splitlines())
         return next((float(row[-1]) for row in rows if row[1:3] == ["filters", "Up"]), None)
 
     def count_forwarded_frames(self):
@@ -116,7 +114,7 @@ def test_watch_keeps_an_overloaded_filter(bed, overload_factor):
 
 def test_bgp_session_of_a_filter_needs_no_keepalive(bed):
     bed.start_fleet(tolerates_stalls=True)
-    lines = bed.run_birdc('show protocols all "filter*"').splitlines()
+    lines = bed.router.run_birdc('show protocols all "filter*"').splitlines()
     assert [line.split()[-1] for line in lines if "Hold timer" in line] == ["0.000/0"]
 
 

@@ -16,11 +16,11 @@ from harness.admin import parse_endpoint
 from harness.errors import LabError
 from harness.namespace import Namespace
 from harness.processes import run_command
-from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES, WORKSTATION_ADDRESSES
 from support.filter_tier import FILTER_SYN_ACKS, FilterTier
 from support.kernel_host import Application, check_echo, open_listener
 from support.linux_clients import run_clients
+from support.processes import SYNTICK
 from support.release import get_released_syntick
 from support.routed_host import CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET
 from support.waiting import TIMEOUT_S, wait_until
@@ -243,19 +243,19 @@ def test_filter_is_ejected_and_clients_are_served_when_the_servers_publish_the_p
 def test_a_draining_server_and_an_idle_one_are_named(tier):
     server = tier.fleet.servers[0]
     with server.host.namespace.enter(), socket.create_connection((SERVICE_ADDRESSES[0], SERVICE_PORT)):
-        drain = server.start_process("drain", SERVICE_ROUTE, "drain")
+        drain = server.start_process("drain", SYNTICK, "server", "drain")
         wait_until(lambda: server.fetch_status()["draining"], "the drain")
         status = tier.run_json("status")
         assert get_reasons(status["warnings"]) == {"server1": "is draining, so it takes no new connection"}
         assert "firewall" not in json.dumps(status)
         assert tier.run_json("insert")["verified"]
     tier.launcher.wait_for_exit(drain)
-    server.host.namespace.run_command(SERVICE_ROUTE, "announce")
+    tier.router.wait_for_server_count(1)
+    server.host.namespace.run_command(SYNTICK, "server", "resume")
     wait_until(lambda: not server.fetch_status()["draining"], "the end of the drain")
-    tier.router.wait_for_group_size(2)  # so that the next wait sees the withdrawal, and not the drain
-    tier.launcher.kill_process(server.route_watcher)
-    server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
-    tier.router.wait_for_group_size(1)
+    tier.router.wait_for_server_count(2)  # so that the next wait sees the withdrawal, and not the drain
+    tier.launcher.stop_process(server.bird)
+    tier.router.wait_for_server_count(1)
     output = tier.run_text("status")
     assert "server1: is idle" in output and "OK" not in output
 

@@ -11,7 +11,6 @@ from scapy.layers.l2 import Ether
 
 from harness.admin import parse_endpoint
 from harness.daemons import make_daemon_command
-from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from support.daemons import write_config
 from support.filter_tier import FilterTier
@@ -64,8 +63,8 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
 
     workstation = tier.network.workstation.namespace
     host = tier.fleet.filter.host
-    host.namespace.run_command(SERVICE_ROUTE, "announce")
-    tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
+    tier.fleet.filter.run_filter_command("announce")
+    tier.router.run_route_command("insert", host.addresses[0])
     tier.router.wait_for_filter_route(is_expected=True)
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         with tier.add_rule(workstation, "filter hook input", f"{SYN_ACKS} drop"):
@@ -102,8 +101,8 @@ def test_reload_changes_the_services_of_an_inserted_filter(tier, is_added, is_be
         SYNTICK, node.role, NODE_INTERFACE, node.keyring_path, (), "--config", config_path,
         admin_endpoint=node.admin_endpoint))
     node.wait_until_ready()
-    node.host.namespace.run_command(SERVICE_ROUTE, "announce")
-    tier.router.namespace.run_command(*tier.router.filter_route, "insert", node.host.addresses[0])
+    node.run_filter_command("announce")
+    tier.router.run_route_command("insert", node.host.addresses[0])
     tier.router.wait_for_filter_route(is_expected=True)
     if not is_between_syns:
         change_services()
@@ -133,9 +132,9 @@ def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
 
 def test_restoration_by_watch_while_each_client_loses_its_first_syn_ack(tier):
     host, services = tier.fleet.filter.host, itertools.cycle(SERVICES)
-    host.namespace.run_command(SERVICE_ROUTE, "announce")
+    tier.fleet.filter.run_filter_command("announce")
     for command in ("insert", "eject"):
-        tier.router.namespace.run_command(*tier.router.filter_route, command, host.addresses[0])
+        tier.router.run_route_command(command, host.addresses[0])
         tier.router.wait_for_filter_route(is_expected=command == "insert")
     with (tier.add_rule(tier.network.workstation.namespace, "filter hook input", FIRST_SYN_ACK_LOSS),
           ClientStream(lambda _: request_page(tier, next(services)), rate=50) as clients):

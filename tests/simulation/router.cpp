@@ -76,7 +76,7 @@ void Router::update_filter(Node& filter, FilterRoute route) {
   }
 }
 
-// The rule of `service-route watch`.
+// The rule of `announce_table`, without `peer`.
 void Router::update_server(ServerRoute& route) {
   Node& server = *route.server;
   const int64_t now_ms = context_.get_time_ms();

@@ -1,4 +1,4 @@
-// A model of the router and the scripts of packaging/examples/routing.
+// A model of a router that keeps flows on their servers, which a fleet without `peer` needs.
 #pragma once
 
 #include <deque>
@@ -21,7 +21,7 @@ class Router {
 
   void withdraw_server(const Node& server);
 
-  // The commands of filter-route.
+  // The commands of `syntick router`.
   void insert_filter(Node& filter) { update_filter(filter, {.is_announced = true}); }
   void remove_filter(Node& filter);
   void set_ejected(Node& filter, bool is_ejected);

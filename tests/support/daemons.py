@@ -1,10 +1,10 @@
 """Starts any of the daemons from a configuration file, behind one interface."""
 
 import contextlib
-import json
 import signal
 import socket
 
+from harness.daemons import write_config
 from support.dpdk import SYNTICK_DPDK, TAP_INTERFACE, format_veth_port
 from support.frames import FILTER_INTERFACE, FilterLink, strip_padding
 from support.kernel_host import INTERFACE, KernelHost
@@ -24,10 +24,6 @@ def reload_node(node):
     node.process.send_signal(signal.SIGHUP)
     wait_until(lambda: node.get_status()["reload"]["count"] > count, "the reload")
     return node.get_status()["reload"]["error"]
-
-
-def write_config(path, **options):
-    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in options.items()))
 
 
 class FilterFrames:

@@ -23,6 +23,10 @@ FORWARDED_SEGMENTS = 'iifname "filters" oifname "servers"'
 FILTER_SYN_ACKS = 'iifname "filters" tcp flags == syn|ack'
 
 
+def read_log(launcher, name):
+    return launcher.get_log_path(name).read_text()
+
+
 class SwitchedNetwork(Network):
     def _add_host(self, gateway, gateway_interface, *arguments, **options):
         if gateway_interface != "filters":
@@ -44,38 +48,38 @@ class SwitchedNetwork(Network):
 
 
 class SwitchedFleet(Fleet):
-    def __init__(self, network, launcher, directory, filter_count, filter_arguments):
-        super().__init__(network, launcher, directory, filter_arguments)
+    def __init__(self, network, launcher, directory, filter_count, filter_arguments, has_peers):
+        super().__init__(network, launcher, directory, None, filter_arguments, has_peers)
         self.filters = [self.filter]
         for number in range(2, filter_count + 1):
             name, host = f"filter{number}", network.add_filter(number)
             self.filters.append(Node(name, "filter", host, launcher, directory, filter_arguments))
-            self.filters[-1].start_daemon()
         self.nodes = [*self.filters, *self.servers]
         self._write_inventory()
-        hosts = "".join(f'{node.name}:*) exec nsenter --net={node.host.namespace.path} "$@" ;;\n'
-                        for node in self.filters[1:])
-        self.ssh_path.write_text(self.ssh_path.read_text().replace(" in\n", " in\n" + hosts, 1))
+        self._write_ssh()
+        self.create_keyring()
+        self.start_daemons()
 
 
 class FilterTier(Testbed):
     """The commands run on the router. No filter is inserted at first."""
 
-    def start_fleet(self, log_directory, directory, filter_count=1, server_count=2, filter_arguments=()):
+    def start_fleet(self, log_directory, directory, filter_count=1, server_count=2, filter_arguments=(),
+                    has_peers=False):
         self.network = self.enter_context(SwitchedNetwork(server_count))
         self._log_directory, self.directory = log_directory, directory
-        self.fleet = SwitchedFleet(self.network, self.launcher, directory, filter_count, filter_arguments)
+        self.fleet = SwitchedFleet(self.network, self.launcher, directory, filter_count, filter_arguments,
+                                   has_peers)
         self._inventory = self.fleet.inventory_path.read_text()
-        self.fleet.create_keyring()
         for node in self.fleet.nodes:
             node.wait_until_ready()
         self.router = self.fleet.router
         # Only the command under test may change a route, and BFD would after a stall of 150 ms.
         configuration = self.router.configuration
         configuration.write_text(configuration.read_text().replace("rx interval 10 ms", "rx interval 200 ms"))
-        self.router.namespace.run_command("birdc", "-s", self.router.control_socket, "configure")
+        self.router.reload_speaker()
         wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
-        self.router.wait_for_group_size(server_count)
+        self.router.wait_for_server_count(server_count)
 
     def set_inventory_keys(self, **keys):
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())

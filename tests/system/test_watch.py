@@ -259,7 +259,7 @@ def test_watch_ejects_but_does_not_restore_without_the_routers_state(fleet, rout
 
 @pytest.mark.slow
 def test_watch_ejects_a_filter_that_a_failing_command_has_restored(fleet, clock, tmp_path):
-    """As `filter-route restore` fails if another filter of its arguments is absent."""
+    """As `syntick router restore` fails if another filter of its arguments is absent."""
     (state_path := tmp_path / "state").write_text("ejected\n")
     write_state = f"> {state_path}.new; mv {state_path}.new {state_path}"
     fleet.commands = {"insert_command": "true", "remove_command": "true",

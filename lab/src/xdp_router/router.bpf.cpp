@@ -17,7 +17,7 @@ constexpr uint32_t kPortMacPrefix = 0x02000058;  // PORT_MAC_PREFIX in xdp_route
 constexpr uint32_t kFilterTable = 100;
 constexpr uint32_t kLookupTableFlag = 1 << 3;  // BPF_FIB_LOOKUP_TBID; the table's id overlays the VLAN fields
 
-// The two policy rules of configure-router, which would take a tenth of the CPU time if Linux evaluated them.
+// The policy of router-rules, which would take a tenth of the CPU time if Linux evaluated them.
 SYNTICK_INLINE bool find_route(xdp_md* context, bpf_fib_lookup& route, bool is_diverted) {
   if (is_diverted) {
     store_raw(reinterpret_cast<uint8_t*>(&route.h_vlan_proto), kFilterTable);

@@ -272,6 +272,7 @@ struct RefusalCounts {
 void find_refused_cookies(const FleetView& view, const ProbeHistory& history,
                           std::span<const ProbeOutcome> outcomes, int64_t window_ms, FaultReasons& reasons) {
   std::map<size_t, RefusalCounts> filters;
+  RefusalCounts all_filters;  // with one hash for both tiers, each filter reaches only some of the servers
   const auto is_control = [](const ProbeOutcome& outcome) {
     return outcome.exchange.request.kind == ProbeKind::kControl;
   };
@@ -286,13 +287,16 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history,
     if (start_ms < history.now_ms - window_ms ||
         (is_control(outcome) && start_ms > last_refusal_ms + kMaxReorderingMs))
       continue;
-    if (const auto index = outcome.crossed_filter_index; index && history.nodes[*index].is_in_path)
+    if (const auto index = outcome.crossed_filter_index; index && history.nodes[*index].is_in_path) {
       filters[*index].add_outcome(outcome);
+      all_filters.add_outcome(outcome);
+    }
   }
   const auto server_count = static_cast<double>(std::ranges::count_if(
       view.statuses, [](const NodeStatus& status) { return !status.node.is_filter && !status.is_draining; }));
-  if (std::ranges::none_of(filters,
-                           [&](const auto& entry) { return entry.second.are_most_refused(server_count); }))
+  if (!all_filters.are_most_refused(server_count) && std::ranges::none_of(filters, [&](const auto& entry) {
+        return entry.second.are_most_refused(server_count);
+      }))
     return;
   // If the servers are the cause, ejecting one filter would only move its players to the others.
   for (const auto& [index, counts] : filters) {

@@ -1,9 +1,11 @@
 #include "fleet/probes/flow_proof.hpp"
 
+#include <fstream>
 #include <ranges>
 
 #include <fmt/format.h>
 
+#include "base/route.hpp"
 #include "base/services.hpp"
 #include "fleet/nodes/status_client.hpp"
 #include "packet/write.hpp"
@@ -28,6 +30,16 @@ bool is_family_in_use(const FleetView& view, const ProbeHistory& history, bool i
   });
 }
 
+// Linux's policy 1 reuses a hash that came with the packet, which no probe from the router itself has.
+bool is_router_with_packet_hash(const Address& service) {
+  int policy = 0;
+  std::ifstream(fmt::format("/proc/sys/net/ipv{}/fib_multipath_hash_policy", service.is_ipv4() ? 4 : 6)) >>
+      policy;
+  if (policy != 1) return false;
+  NetlinkSocket socket(NETLINK_ROUTE);
+  return look_up_route(socket, {service}).prefix_length == (service.is_ipv4() ? 32 : 128);
+}
+
 }  // namespace
 
 bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count) {
@@ -42,12 +54,18 @@ bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count) {
 }
 
 std::string relay_probe_syns(const InventoryNode& filter, std::span<const Segment> syns) {
+  if (is_router_with_packet_hash(syns.front().flow.destination))
+    return "this router's fib_multipath_hash_policy is 1, whose hash differs after a filter; set policy 3";
   std::vector<std::vector<uint8_t>> packets;
   for (const Segment& syn : syns) {
     std::vector<uint8_t>& packet = packets.emplace_back(kMaxHeadersSize);
     packet.resize(write_probe_segment(syn, packet.data()));
   }
-  return relay_probes(filter, packets, kProbePollTimeoutMs);
+  const std::string error = relay_probes(filter, packets, kProbePollTimeoutMs);
+  if (error.empty()) return "";
+  return fmt::format(
+      "it relays no probe ({}); it needs syntick 0.4.0, and a route to the service through its interface",
+      error);
 }
 
 FlowProof::FlowProof(std::span<const size_t> filter_indexes, Relay relay, int64_t start_ms)
@@ -155,11 +173,7 @@ void FlowProof::relay_syns(const FleetView& view, size_t comparison_index) {
 std::string FlowProof::describe_gap(const Comparison& comparison, const ProbeDiagnosis& probes) const {
   const char* family = comparison.is_ipv4 ? "IPv4" : "IPv6";
   const size_t flow_count = flows_[comparison.is_ipv4].size();
-  if (!comparison.relay_error.empty()) {
-    return fmt::format(
-        "it relays no probe ({}); it needs syntick 0.4.0, and a route to the service through its interface",
-        comparison.relay_error);
-  }
+  if (!comparison.relay_error.empty()) return comparison.relay_error;
   if (flow_count == kFlowCount) {
     return fmt::format(
         "what it forwards does not reach the servers ({} of {} {} probes); check the router, and its own "

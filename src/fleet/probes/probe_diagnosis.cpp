@@ -204,8 +204,8 @@ void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiag
     } else if (is_idle) {
       diagnosis.idle_servers.push_back(
           {status.node.name,
-           "is idle: the router sends it next to nothing for a service address; check its route, and "
-           "rebalance the router's server group"});
+           "is idle: the router sends it next to nothing for a service address; check its BGP session, "
+           "and the router's limit on ECMP paths"});
     } else {
       check_connections(status, server, history, diagnosis);
       if (may_be_idle &&

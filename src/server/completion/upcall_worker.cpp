@@ -4,7 +4,6 @@
 
 #include "admission/random_key.hpp"
 #include "lease/lease_access.hpp"
-#include "server/host/drain.hpp"
 #include "server/host/requirements.hpp"
 
 namespace syntick::server {
@@ -95,15 +94,6 @@ void UpcallWorker::provide_expired_key(const Deferral& deferral, int64_t now_ms)
     injection_failure_count_.add();
 }
 
-bool UpcallWorker::may_flows_move(int64_t now_ms) {
-  constexpr int64_t kSampleIntervalMs = 100;
-  if (now_ms - announcement_sample_ms_ >= kSampleIntervalMs) {
-    announcement_sample_ms_ = now_ms;
-    is_unannounced_ = is_host_unannounced();
-  }
-  return is_unannounced_;
-}
-
 // A client that waits for a greeting, and whose ACK was lost, sends only keepalives. So does an idle session
 // that has moved, which only the directory can rule out. Waiting for a repeat gives a forger no second guess.
 bool UpcallWorker::complete_before_keepalive(Deferral deferral) {
@@ -120,12 +110,6 @@ bool UpcallWorker::complete_before_keepalive(Deferral deferral) {
 
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
   if (complete_before_keepalive(deferral)) return;
-  // A later submission could duplicate a connection that another server has opened meanwhile. One that has
-  // waited for the process may not have met the suspension's rule.
-  const bool has_waited =
-      deferral.reason == Reason::kServerFull && get_boot_time_ms() - deferral.time_ms >= kMaxSleepMs;
-  if ((deferral.reason == Reason::kFirewallDropped || has_waited) && may_flows_move(get_boot_time_ms()))
-    return held_completions_.cancel_hold(deferral.segment.flow);
   if (deferral.reason == Reason::kUnknownSegment && held_completions_.is_held_as_valid(deferral.segment) &&
       former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
     return held_completions_.resume_submissions(deferral.segment);

@@ -34,7 +34,6 @@ class UpcallWorker {
   void update_keys(int64_t now_ms);
   void handle_upcall(const Deferral& deferral);
   bool complete_before_keepalive(Deferral deferral);
-  bool may_flows_move(int64_t now_ms);
   void submit_segment(const Deferral& deferral, int64_t now_ms);
   bool submit_due_segments(int64_t now_ms);
   bool is_settled(const Deferral& deferral) const;
@@ -69,8 +68,6 @@ class UpcallWorker {
   uint64_t invalid_completion_count_ = 0;
   int64_t flood_sample_ms_ = 0;  // when that was read
   bool is_flooded_ = false;
-  bool is_unannounced_ = false;
-  int64_t announcement_sample_ms_ = 0;  // when that was read
   Counter decision_counts_[kReasonCount];
   Counter injection_failure_count_;
 };

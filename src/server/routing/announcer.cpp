@@ -21,13 +21,16 @@ constexpr int64_t kKeyringCatchUpTimeMs = 6000;
 
 }  // namespace
 
-Announcer::Announcer(Node& node, DrainState& drain, const directory::Directory& directory,
+Announcer::Announcer(Node& node, DrainState& drain, directory::Directory& directory,
                      ServiceSource list_tested_services)
     : watcher_(node.get_keyring_watcher()),
       drain_(drain),
       directory_(directory),
       list_tested_services_(std::move(list_tested_services)) {
   node.add_worker("announcer", [this](WorkerContext& context) { run(context); });
+  node.add_status_section("draining", [this] { return is_draining(); });
+  node.get_metrics().add_gauge("draining", "1 while the server takes no new connection, for a drain.",
+                               [this] { return is_draining() ? 1 : 0; });
   node.add_status_section("announcement", [this] {
     const std::scoped_lock lock(mutex_);
     return nlohmann::json{
@@ -64,6 +67,7 @@ void Announcer::update_host(bool is_draining, int64_t now_ms) try {
   lock.unlock();
   session_count_time_ms_ = 0;
   update_addresses(config, now_ms);
+  if (config.table_id == 0) directory_.set_has_route(!is_draining);
   announced_address_count_ = config.table_id == 0 ? 0 : update_routes(config, is_draining, now_ms);
   if (is_draining) report_drain(config, now_ms);
   store_error("");
@@ -86,6 +90,7 @@ uint32_t Announcer::update_routes(const Config& config, bool is_draining, int64_
   const std::vector<Address> routed_addresses = table.list_addresses();
   const std::vector<Address> listening_addresses = list_listening_addresses(config);
   if (!listening_addresses.empty()) update_preparation(now_ms);
+  bool is_staying = !is_draining;
   for (AddressState& state : addresses_) {
     const bool is_routed = std::ranges::count(routed_addresses, state.address) != 0;
     if (state.is_announced && !is_routed)
@@ -97,13 +102,16 @@ uint32_t Announcer::update_routes(const Config& config, bool is_draining, int64_
         decide_route({.is_announced = state.is_announced,
                       .is_draining = is_draining,
                       .has_peers = directory_.has_peers(),
+                      .has_routed_peer = directory_.has_routed_peer(),
                       .has_listener = has_listener,
                       .listener_absence_ms = now_ms - state.listener_time_ms,
                       .is_prepared = is_prepared_,
                       .lacks_keyring = directory_.get_defect() == directory::Defect::kNoKeyring,
                       .has_wrong_clock = directory_.get_defect() == directory::Defect::kWrongClock}),
         table, state);
+    is_staying &= state.is_announced && has_listener;
   }
+  directory_.set_has_route(is_staying);
   return std::ranges::count(addresses_, true, &AddressState::is_announced);
 }
 

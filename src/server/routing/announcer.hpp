@@ -19,7 +19,7 @@ class Announcer {
   using ServiceSource = std::function<std::vector<Service>()>;
 
   // Adds its worker and its status to `node`.
-  Announcer(Node& node, DrainState& drain, const directory::Directory& directory,
+  Announcer(Node& node, DrainState& drain, directory::Directory& directory,
             ServiceSource list_tested_services);
 
   // `table_id` is 0 if another program announces this server. Any thread may call it.
@@ -51,7 +51,7 @@ class Announcer {
 
   KeyringWatcher& watcher_;
   DrainState& drain_;
-  const directory::Directory& directory_;
+  directory::Directory& directory_;
   const ServiceSource list_tested_services_;
   const int64_t start_time_ms_ = get_boot_time_ms();
 

@@ -15,6 +15,7 @@ struct RouteObservations {
   bool is_announced = false;
   bool is_draining = false;
   bool has_peers = false;
+  bool has_routed_peer = false;  // one that stays in the path, and so can forward this server's sessions
   bool has_listener = false;
   int64_t listener_absence_ms = 0;
   bool is_prepared = false;  // it has the keyring and the directory, or has waited long enough for them
@@ -39,16 +40,21 @@ struct RouteDecision {
 // An unready server stays: it serves as stock Linux does, or hands off. One that validates no cookie cannot.
 constexpr RouteDecision decide_route(const RouteObservations& observations) {
   const bool has_peers = observations.has_peers;
-  const RouteAction withdrawal = !observations.is_announced ? RouteAction::kKeep
-                                 : has_peers                ? RouteAction::kWithdraw
-                                                            : RouteAction::kWithdrawWithoutSessions;
-  if (observations.is_draining) return {withdrawal, "the server is draining"};
-  if (!observations.has_listener) {
-    if (observations.listener_absence_ms < (has_peers ? kListenerTimeoutWithPeersMs : kListenerTimeoutMs))
-      return {RouteAction::kKeep};
-    return {withdrawal, "no service at this address has a listener"};
+  if (!observations.is_draining && !observations.has_listener &&
+      observations.listener_absence_ms < (has_peers ? kListenerTimeoutWithPeersMs : kListenerTimeoutMs))
+    return {RouteAction::kKeep};
+  if (observations.is_draining || !observations.has_listener) {
+    const std::string_view reason =
+        observations.is_draining ? "the server is draining" : "no service at this address has a listener";
+    if (observations.is_announced)
+      return {observations.has_routed_peer ? RouteAction::kWithdraw : RouteAction::kWithdrawWithoutSessions,
+              reason};
+    // Servers that leave together each count on the other.
+    if (!has_peers || observations.has_routed_peer) return {RouteAction::kKeep};
+    return {RouteAction::kAnnounceWithSessions, "no peer has a route by which its sessions could arrive"};
   }
-  if (observations.has_wrong_clock) return {withdrawal, "the clock is wrong"};
+  if (observations.has_wrong_clock)
+    return {observations.is_announced ? RouteAction::kWithdraw : RouteAction::kKeep, "the clock is wrong"};
   // Without the keyring, no peer knows its sessions.
   if (observations.lacks_keyring && observations.is_announced)
     return {RouteAction::kWithdrawWithoutSessions, "the server has no keyring"};

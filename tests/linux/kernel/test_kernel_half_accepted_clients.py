@@ -10,7 +10,6 @@ import pytest
 
 from cookie_reference.packets import RST, SYN
 from harness.clock import FakeClock
-from linux.fleet import SERVICE_ROUTE
 from support.admission_suite import GREETING
 from support.host_features import add_chain, open_packet_sockets
 from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
@@ -21,6 +20,7 @@ from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, load_ruleset
+from support.processes import SYNTICK
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -50,9 +50,9 @@ def ban_client(testbed, *_):
 def drain_server(testbed, _, nodes):
     testbed.connect(SERVICE_IPV4)  # the drain waits for this session
     wait_until(testbed.get_socket_details, "the session")
-    process = nodes.start_process("drain", testbed.server, SERVICE_ROUTE, "drain")
+    process = nodes.start_process("drain", testbed.server, SYNTICK, "server", "drain")
     testbed.callback(nodes.kill_process, process)
-    wait_until(lambda: "waiting for" in process.read_log(), "the drain")
+    wait_until(lambda: "draining" in process.read_log(), "the drain")
 
 
 @parametrize_trigger("has_filter", (ConnectionResetError, TimeoutError),

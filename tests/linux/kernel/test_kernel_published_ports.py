@@ -14,9 +14,7 @@ import pytest
 from firewalls import BANNED_ADDRESSES
 from harness.admin import parse_endpoint
 from harness.errors import LabError
-from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
-from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.host_features import add_conntrack_zone, move_server_to_bridge, set_bridge_netfilter
@@ -229,19 +227,24 @@ def test_rules_of_a_host_on_a_bridge_reject_a_syn(create_testbed):
         check_echo(testbed.connect(SERVICES[0], timeout_s=2))
 
 
-def test_withdrawn_host_accepts_no_session(testbed):
+def run_drain(testbed, *flags, **options):
+    with testbed.server.enter():
+        return run_syntick("server", "drain", *flags, **options)
+
+
+def test_drained_host_accepts_no_session(testbed):
     testbed.insert_filter()
-    testbed.server.run_command(SERVICE_ROUTE, "withdraw")
+    run_drain(testbed)
     run_clients(lambda service, port: check_refusal(testbed, service, port))
     assert not testbed.application.peers
 
 
-def test_withdraw_counts_sessions_on_reused_ports(testbed):
+def test_drain_counts_sessions_on_reused_ports(testbed):
     testbed.insert_filter()
     run_clients(lambda service, port: abort_session(testbed, service, port))
     clients = run_clients(lambda service, port: open_session(testbed, service, port))
-    result = run_in_namespace(testbed.server, SERVICE_ROUTE, "withdraw")
-    assert f"would reset {len(clients)} sessions" in result.stderr
+    result = run_drain(testbed, "--timeout", 3, expected_code=1)
+    assert f"draining {len(clients)} sessions" in result.stderr
 
 
 def test_dropped_syn_is_tried_again_until_the_rules_accept_it(testbed):

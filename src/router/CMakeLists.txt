@@ -1,0 +1,2 @@
+syntick_add_library(syntick_router syntick_fleet)
+syntick_mark_control_plane(syntick_router)
