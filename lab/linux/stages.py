@@ -160,6 +160,9 @@ def run_rollout(testbed: Testbed) -> None:
     fleet = testbed.fleet
     rates = testbed.settings.direct_rates
     rates = Rates(STOCK_FLOOD_SHARE * rates.flood_rate, rates.connection_rate)
+    for server in fleet.servers:  # without `peer`, which a rollback removes before `detach`
+        server.write_config()
+    restart_daemons(testbed, *fleet.servers)
     with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "detach"):
         commands = [server.start_process("detach", get_binary("syntick"), "server", "detach", "--interface",
                                          NODE_INTERFACE, "--drain-time-s", DRAIN_TIME_S)
@@ -168,6 +171,8 @@ def run_rollout(testbed: Testbed) -> None:
             testbed.launcher.wait_for_exit(process)
     check_load(testbed, "detach", load)
 
+    for server in fleet.servers:
+        server.set_peers(testbed.network.servers)
     with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "attach"):
         for batch in _split_into_batches(fleet.servers):
             start_daemons(*batch)

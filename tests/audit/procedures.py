@@ -15,6 +15,7 @@ from audit.released_routing import ReleasedRouting
 from audit.socket_clients import MESSAGE_INTERVAL_S
 from support.fleet import STEPS
 from support.kernel_host import DROP_REPLAY_MEMORY
+from support.peer_fleet import PEER_PORT
 
 DETACH_TIME_S = 3
 # Longer than `watch` needs to eject a faulty filter, and shorter than the filter's key lease.
@@ -171,6 +172,10 @@ class Procedures(Operator):
         self._players.send_signal(signal.SIGUSR2)
 
     def remove_peers(self):
+        def is_missing(server, observer):
+            peers = observer.fetch_status()["directory"]["peers"]
+            return peers[f"{server.host.addresses[0]}:{PEER_PORT}"]["state"] != "current"
+
         def has_forwarding_ended():
             old_count = self._count_forwarded_packets()
             time.sleep(2 * MESSAGE_INTERVAL_S + FAULT_DURATION_S)  # longer than any session stays idle
@@ -181,8 +186,11 @@ class Procedures(Operator):
         fleet.options = {"filter": {}, "server": {}}
         for node in fleet.nodes:
             fleet.write_config(node)
-        for server in fleet.servers:
+        for index, server in enumerate(fleet.servers):
             self.restart_daemon(server)
+            wait_until(lambda: all(is_missing(server, other) for other in fleet.servers[index + 1:]),
+                       "its absence")
+            time.sleep(FAULT_DURATION_S)  # for the completions that have asked it
         self._released_routing.start_watchers()
 
     def upgrade_node(self, node):
