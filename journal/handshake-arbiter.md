@@ -46,6 +46,7 @@ clients timed out before and 0 of 19,221 after. That is one run each, and neithe
 ## What else it closed
 
 - A moved handshake whose ACK was lost needed its request to reach one server twice. The process's repeat now opens it from one copy.
+- An ACK that had been held for a late key was submitted without any lookup, and opened a second connection however long the first had been claimed. Found while reading for this change.
 - A client's RST was not recorded while its request awaited the feeds.
 - [Keepalives after a lost ACK](bugs/keepalive-after-lost-completion.md) open the connection. The first attempt at that failed because a moved idle session looks the same; the
   directory tells them apart. Only a repeated keepalive counts, because a second offset would double a forger's chance for each packet.

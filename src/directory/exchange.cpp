@@ -185,7 +185,8 @@ void Exchange::store_routes() {
     // A peer that has returned is asked at once.
     if (!std::exchange(route.is_current, peer.state == PeerState::kCurrent) && route.is_current)
       std::atomic_ref(route.query_time_ms).store(0);
-    route.is_silent = peer.state >= PeerState::kSilent && !peer.error.empty();  // after a first attempt
+    // The state alone may be due to this process's start or pause.
+    route.is_silent = peer.state >= PeerState::kSilent && !peer.error.empty() && !peer.has_refused;
     if (route.server_id != 0 && peer.state != PeerState::kExpired)
       members.push_back({owner, route.server_id});
     if (route.is_current && peer.is_accepting && route.interface_index != 0)

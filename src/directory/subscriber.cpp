@@ -116,9 +116,12 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
     if (connection->has_overflowed && attempt_age_ms > kOverflowRetryMs)
       throw FeedError(peers_.at(owner).error);
     if (!connection->is_connected) {
-      if (attempt_age_ms > kConnectTimeoutMs) throw FeedError("no answer to a TCP connection");
-    } else if (now_ms - *link.answer_time_ms >= 1000 &&
-               get_tcp_state(connection->stream.get_socket()) == TCP_ESTABLISHED) {
+      if (attempt_age_ms <= kConnectTimeoutMs) return;
+      peers_.at(owner).has_refused = false;
+      throw FeedError("no answer to a TCP connection");
+    }
+    if (now_ms - *link.answer_time_ms >= 1000 &&
+        get_tcp_state(connection->stream.get_socket()) == TCP_ESTABLISHED) {
       link.answer_time_ms = now_ms;
     }
     return;

@@ -248,7 +248,7 @@ def test_a_server_with_a_wrong_clock_leaves_the_path_while_a_peer_takes_clients(
     sessions = fleet.open_sessions(4)
     clock.set_offset(300)
     wait_until_announced(server, [])
-    assert "clock differs" in server.get_directory()["problems"][0]
+    wait_until(lambda: "clock differs" in "".join(server.get_directory()["problems"]), "the problem")
     fleet.set_next_hops(*peers)
     check_sessions(sessions)
     assert [list_announced(peer) for peer in peers] == [SERVICE_ADDRESSES] * 2

@@ -12,6 +12,7 @@ import pytest
 from scapy.layers.inet import IP, TCP
 from scapy.layers.inet6 import IPv6
 
+from harness.clock import FakeClock
 from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
 from harness.inventory import write_inventory
@@ -96,6 +97,13 @@ def drop_client_segments(fleet, match, table="loss"):
 def drop_peer_packets(fleet, protocols):
     load_ruleset(fleet.router, f"""table inet peers {{ chain forward {{ type filter hook forward priority 0;
         meta l4proto {{ {protocols} }} th dport {PEER_PORT} drop; }}; }}""")
+
+
+def copy_bare_acks(fleet, family, target):
+    load_ruleset(fleet.router, f"""table {("ip", "ip6")[family]} copies {{ chain copy {{
+        type filter hook prerouting priority 0;
+        iif clients tcp flags == ack dup to {target.addresses[family]} device {target.router_interface};
+        }}; }}""")
 
 
 def greet_clients(fleet):
@@ -472,13 +480,39 @@ def test_a_repeated_bare_ack_opens_one_connection(create_fleet, family, syn_cook
     fleet.start_daemons(syn_cookies=syn_cookies)
     for server in [] if has_processes else fleet.servers:
         server.kill_daemon()
-    load_ruleset(fleet.router, f"""table {("ip", "ip6")[family]} copies {{ chain copy {{
-        type filter hook prerouting priority 0;
-        iif clients tcp flags == ack dup to {second.addresses[family]} device {second.router_interface};
-        }}; }}""")
+    copy_bare_acks(fleet, family, second)
     sessions = [fleet.connect(SERVICES[family]) for _ in range(30)]
     check_greetings(sessions)
     assert fleet.count_sockets() == len(sessions)
+
+
+@FAMILIES
+def test_an_ack_that_has_waited_for_its_key_opens_no_second_connection(pair, tmp_path, family):
+    """A clock that is slots behind stands for a key that comes late."""
+    owner, late = pair.servers
+    owner_clock, late_clock = (FakeClock(tmp_path / name) for name in ("owner", "late"))
+    owner.start_daemon(owner_clock.environment)
+    late.start_daemon(late_clock.environment)
+    pair.wait_until_complete()
+    copy_bare_acks(pair, family, late)
+    sessions = []
+
+    def hold_and_submit_ack():
+        """False if the server has had the key after all, or if a stall has outlasted the hold."""
+        offset_s = 300 * (len(sessions) + 1)
+        owner_clock.set_offset(offset_s)
+        time.sleep(1.5)
+        held_count = late.count_decisions("awaiting_key")
+        sessions.append(pair.connect(SERVICES[family]))
+        time.sleep(0.5)
+        is_held = late.count_decisions("awaiting_key") > held_count
+        forwarded_count = late.count_packets("forwarded")
+        late_clock.set_offset(offset_s)
+        time.sleep(1.5)
+        assert pair.count_sockets() <= len(sessions)
+        return is_held and late.count_packets("forwarded") > forwarded_count
+
+    wait_until(hold_and_submit_ack, "a held ACK to go to its owner", 60)
 
 
 @pytest.mark.parametrize("service", SERVICES)
@@ -519,7 +553,8 @@ def test_clients_that_wait_for_a_greeting_are_served_if_no_arbiter_answers(pair)
     check_greetings([pair.connect(service) for service in SERVICES * 20])
     server = pair.servers[0]
     assert server.count_packets("queried") > 0 and server.count_packets("unarbitrated") > 0
-    wait_until(lambda: "UDP port" in "".join(server.get_directory()["problems"]), "the problem")
+    wait_until(lambda: check_greetings([pair.connect(SERVICES[0])])
+               or "UDP port" in "".join(server.get_directory()["problems"]), "the problem")
 
 
 @pytest.mark.parametrize("service", SERVICES)

@@ -28,7 +28,7 @@ struct OpeningQueue {
   using Value = Opening;
 
   int (*type)[BPF_MAP_TYPE_RINGBUF];
-  int (*max_entries)[1 << 21];
+  int (*max_entries)[1 << 20];
 };
 
 // When a segment that has no entry first arrived.
