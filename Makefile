@@ -1,6 +1,6 @@
 # Entry points. Each installs its missing Debian packages (packaging/packages.txt) and says so.
 #   make build        build/bin/syntick and build/bin/syntick-lab
-#   make build-dpdk   those and build/bin/syntick-dpdk; only this needs DPDK
+#   make build-dpdk   those and build/bin/syntick-dpdk
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
@@ -8,7 +8,7 @@
 #   make test-drivers the filter and the server on real drivers, in emulated guests; needs root
 #   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
-#   make package      Debian packages in dist/
+#   make package      Debian packages in dist/; DEB_BUILD_PROFILES=pkg.syntick.nodpdk leaves syntick-dpdk out
 #   make package-trixie, make package-bookworm
 #                     the same in dist/SUITE, built in a new system of that release; needs root
 
@@ -137,7 +137,7 @@ lint:
 	.ci/lint $(BUILD_DIRECTORY)-lint $(JOBS)
 
 package:
-	@$(INSTALL_PACKAGES) build package
+	@$(INSTALL_PACKAGES) build package $(if $(filter pkg.syntick.nodpdk,$(DEB_BUILD_PROFILES)),,dpdk)
 	packaging/build-packages
 
 package-bookworm package-trixie: package-%:

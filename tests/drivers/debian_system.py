@@ -6,9 +6,9 @@ from harness.host import REPOSITORY_ROOT
 from support.waiting import wait_until
 
 
-def find_package():
+def find_package(name="syntick"):
     """`make package-trixie` builds it."""
-    package_path, = (REPOSITORY_ROOT / "dist" / PACKAGE_SUITE).glob("syntick_*.deb")
+    package_path, = (REPOSITORY_ROOT / "dist" / PACKAGE_SUITE).glob(f"{name}_*.deb")
     return package_path
 
 

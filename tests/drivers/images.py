@@ -125,12 +125,12 @@ def fetch_kernel(name):
     return _get_cached_directory(f"linux-{release}", populate_directory)
 
 
-def install_system(root, package_path, package_names=()):
-    """Create a Debian system of PACKAGE_SUITE at `root`, with systemd and the package at `package_path`."""
+def install_system(root, package_paths, package_names=()):
+    """Create a Debian system of PACKAGE_SUITE at `root`, with systemd and the packages at `package_paths`."""
     _run_command("mmdebstrap", "--variant=apt", "--dpkgopt=force-unsafe-io",
                  *(f"--include={name}" for name in ("systemd", *package_names)),
-                 f"--customize-hook=upload {package_path} /tmp/package.deb",
-                 '--customize-hook=chroot "$1" apt-get install --yes /tmp/package.deb',
+                 *(f"--customize-hook=upload {path} /tmp/{path.name}" for path in package_paths),
+                 '--customize-hook=chroot "$1" sh -c "apt-get install --yes /tmp/*.deb"',
                  "--aptopt=APT::Install-Recommends false", PACKAGE_SUITE, root, _find_debian_mirror())
 
 

@@ -1,6 +1,7 @@
 """The Debian 13 package, under that release's systemd and kernel. `make package-trixie` builds it."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from drivers.debian_system import DebianSystem, find_package
 from drivers.images import install_system
 from drivers.testbed import SERVICES
+from drivers.vfio import bind_to_vfio, find_card_address
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
@@ -69,7 +71,7 @@ def check_unit(testbed, system, role, keyring_path):
 @pytest.mark.parametrize("role", ["server", "filter"])
 def test_the_unit_handles_cookies_for_a_server_with_nat(boot_testbed, tmp_path, role):
     root = tmp_path / "root"
-    install_system(root, find_package())
+    install_system(root, [find_package()])
     testbed = boot_testbed("6.12", "virtio", role)
     testbed.machines["server"].run_command("nft", "--file", "-", standard_input=NAT_RULESET)
     system = DebianSystem(testbed.machines[role], root)
@@ -78,4 +80,51 @@ def test_the_unit_handles_cookies_for_a_server_with_nat(boot_testbed, tmp_path, 
         check_unit(testbed, system, role, tmp_path / "keyring.toml")
     finally:
         print(system.run_command("journalctl", "--no-pager", "--unit", f"syntick-{role}"))
+        shutil.rmtree(root)
+
+
+def check_dpdk_unit(testbed, system, keyring_path):
+    """With the examples' files and hugepages. The guest has no udev."""
+    guest, examples = testbed.machines["filter"], "/usr/share/doc/syntick-dpdk/examples"
+    address = find_card_address(guest)
+    guest.run_ip("link delete eth0")
+    system.run_command("sh", "-c", f"cp {examples}/syntick0.* /etc/systemd/network")
+    system.run_command("systemctl", "start", "systemd-networkd")
+    configuration = system.run_command(
+        "sed", f"s/0000:01:00.0/{address}/; s/^workers = 4/workers = 2/; s/2-5/0-1/; /^admin\\|^standby/d",
+        f"{examples}/filter.toml")
+    system.install_file("/etc/syntick/filter.toml", configuration)
+    system.install_file("/run/syntick/keyring.toml", keyring_path.read_text())
+    wait_until(lambda: "198.18.2.1" in guest.run_command("ip", "address"), "networkd's TAP device")
+
+    check_command = ("syntick-dpdk", "check", "--host", "/etc/syntick/filter.toml")
+    problems = system.run_command(*check_command, expected_code=1)
+    assert "not to vfio-pci" in problems
+    size_mib = int(re.search(r"--reserve (\d+)M", problems)[1])
+    guest.run_command("sh", "-c", f"echo {size_mib // 2} >/proc/sys/vm/nr_hugepages")
+    bind_to_vfio(guest, address)
+    system.run_command("sh", "-c", "chgrp syntick /dev/vfio/[0-9]* && chmod 660 /dev/vfio/[0-9]* && "
+                                   "chmod 666 /dev/vfio/vfio")
+    system.run_command(*check_command)
+
+    testbed.start_node("server")
+    system.run_command("systemctl", "enable", "--now", "syntick-dpdk")
+    testbed.set_diversion(True)
+    for command in ("reload", "restart"):
+        system.run_command("systemctl", command, "syntick-dpdk")
+        system.init.wait_until_ready()
+        assert testbed.check_connections(5) <= system.init.get_counters()["packets"]["syn_answered"]
+    assert system.init.get_status()["dpdk"]["steering"] == "flow_rules"
+    assert system.run_command("systemctl", "show", "-P", "NRestarts", "syntick-dpdk") == "0\n"
+
+
+def test_the_dpdk_unit_runs_a_card_without_root(boot_testbed, tmp_path):
+    root = tmp_path / "root"
+    install_system(root, [find_package(), find_package("syntick-dpdk")])
+    testbed = boot_testbed("6.12", "dpdk_igb", "filter")
+    system = DebianSystem(testbed.machines["filter"], root)
+    try:
+        check_dpdk_unit(testbed, system, tmp_path / "keyring.toml")
+    finally:
+        print(system.run_command("journalctl", "--no-pager", "--unit", "syntick-dpdk"))
         shutil.rmtree(root)

@@ -29,7 +29,7 @@ EXAMPLE_PATHS = {"node-bird.conf": "etc/bird/bird.conf", "site-bird.conf": "etc/
 
 def install_server(root):
     """The steps of docs/deployment.md, on a host whose eth0 has no address yet."""
-    install_system(root, find_package(), ["bird2", "dbus", "frr", "iproute2", "procps", "python3"])
+    install_system(root, [find_package()], ["bird2", "dbus", "frr", "iproute2", "procps", "python3"])
     shutil.copytree(EXAMPLE_DIRECTORY / "systemd", root / "etc/systemd/system", dirs_exist_ok=True)
     shutil.copy(pathlib.Path(__file__).with_name("echo_server.py"), root / "usr/local/sbin")
     files = {path: (EXAMPLE_DIRECTORY / name).read_text() for name, path in EXAMPLE_PATHS.items()} | {
