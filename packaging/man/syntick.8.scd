@@ -114,4 +114,4 @@ syntick remove
 
 # SEE ALSO
 
-*syntick.toml*(5), and the manual in _/usr/share/doc/syntick_, starting with _runbook.md_.
+*syntick.toml*(5), *syntick-dpdk*(8), and the manual in _/usr/share/doc/syntick_, starting with _runbook.md_.
