@@ -8,7 +8,7 @@ from scapy.layers.inet import TCP
 
 from drivers.testbed import DPDK_CARDS, SERVICES
 from drivers.traffic import keep_sessions_busy, send_every_segment_size
-from drivers.vfio import bind_to_vfio, find_card_address
+from drivers.vfio import bind_to_vfio, find_card_address, reserve_hugepages
 from harness.subnets import get_subnet_addresses
 from support.dpdk import SYNTICK_DPDK, make_frame
 from support.frames import (ETH_P_ALL, PACKET_AUXDATA, PACKET_IGNORE_OUTGOING, SOL_PACKET, restore_vlan_tag,
@@ -82,11 +82,16 @@ def test_dpdk_filter_answers_syns_and_loses_no_session_frame(boot_testbed, link_
     testbed = boot_testbed("6.12", link_kind, "filter")
     guest = testbed.machines["filter"]
     address = find_card_address(guest)
+    # QEMU's Intel cards transmit no buffer that spans two distant pages, as one in small pages may.
+    uses_hugepages = link_kind != "dpdk_virtio"
     command = [SYNTICK_DPDK, *testbed.make_node_command("filter")[1:], "--dpdk-port", address,
-               "--hugepages=false", "--ring-size=256", f"--mtu={JUMBO_MTU}",
+               f"--hugepages={str(uses_hugepages).lower()}", "--ring-size=256", f"--mtu={JUMBO_MTU}",
                f"--workers={2 if link_kind == 'dpdk_igb' else 1}"]
-    assert f"dpdk-devbind.py --bind vfio-pci {address}" in guest.run_command(*command, expected_code=2)
+    problems = guest.run_command(*command, expected_code=2)
+    assert f"dpdk-devbind.py --bind vfio-pci {address}" in problems
     bind_to_vfio(guest, address)
+    if uses_hugepages:
+        reserve_hugepages(guest, problems)
 
     def start_filter():
         node = guest.start_process("filter", *command)

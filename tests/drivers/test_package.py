@@ -1,7 +1,6 @@
 """The Debian 13 package, under that release's systemd and kernel. `make package-trixie` builds it."""
 
 import json
-import re
 import shutil
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from drivers.debian_system import DebianSystem, find_package
 from drivers.images import install_system
 from drivers.testbed import SERVICES
-from drivers.vfio import bind_to_vfio, find_card_address
+from drivers.vfio import bind_to_vfio, find_card_address, reserve_hugepages
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
@@ -100,8 +99,7 @@ def check_dpdk_unit(testbed, system, keyring_path):
     check_command = ("syntick-dpdk", "check", "--host", "/etc/syntick/filter.toml")
     problems = system.run_command(*check_command, expected_code=1)
     assert "not to vfio-pci" in problems
-    size_mib = int(re.search(r"--reserve (\d+)M", problems)[1])
-    guest.run_command("sh", "-c", f"echo {size_mib // 2} >/proc/sys/vm/nr_hugepages")
+    reserve_hugepages(guest, problems)
     bind_to_vfio(guest, address)
     system.run_command("sh", "-c", "chgrp syntick /dev/vfio/[0-9]* && chmod 660 /dev/vfio/[0-9]* && "
                                    "chmod 666 /dev/vfio/vfio")

@@ -1,5 +1,7 @@
 """Gives a guest's only network card to DPDK."""
 
+import re
+
 ETHERNET_CLASS = "0x020000"
 
 
@@ -16,3 +18,9 @@ def bind_to_vfio(machine, address):
         test ! -e driver || echo {address} >driver/unbind
         echo vfio-pci >driver_override
         echo {address} >/sys/bus/pci/drivers_probe""")
+
+
+def reserve_hugepages(machine, problems):
+    """In the guest's own memory, as many as the filter's `problems` ask for."""
+    size_mib = int(re.search(r"--reserve (\d+)M", problems)[1])
+    machine.run_command("sh", "-c", f"echo {size_mib // 2} >/proc/sys/vm/nr_hugepages")
