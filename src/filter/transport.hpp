@@ -27,7 +27,7 @@ class FilterTransport {
   }
 
   // For a reload, of what the transport uses besides the Filters. Returns the set for those, or throws.
-  virtual const ServiceSet& set_services(const ServiceSet& services) { return services; }
+  virtual ServiceSet set_services(const ServiceSet& services) { return services; }
 
   // Adds to `check` what would prevent a start or readiness, without changing the host.
   virtual void check_host(const NodeConfig& /*config*/, HostCheck& /*check*/) {}

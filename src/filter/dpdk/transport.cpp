@@ -28,7 +28,7 @@ class DpdkTransport final : public FilterTransport {
   std::string get_selecting_flag() const override { return "--dpdk-port"; }
   bool is_selected() const override { return !options_.eal.device.text.empty(); }
 
-  const ServiceSet& set_services(const ServiceSet& services) override {
+  ServiceSet set_services(const ServiceSet& services) override {
     // The router may still send the sessions of a removed address here, and the host would drop them.
     returned_services_ = retain_addresses(services, returned_services_);
     if (relay_) relay_->set_services(services);

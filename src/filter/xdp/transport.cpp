@@ -60,7 +60,7 @@ class XdpTransport final : public FilterTransport {
     return program_->get_filter_state();
   }
 
-  const ServiceSet& set_services(const ServiceSet& services) override {
+  ServiceSet set_services(const ServiceSet& services) override {
     program_->set_services(services);
     monitor_->set_services(services);
     relay_->set_services(services);
