@@ -101,6 +101,19 @@ class StrippedPackets {
   static constexpr uint32_t kMaxIpOptionsSize = 40;
   static constexpr uint32_t kBlockSize = 64;
 
+  static SYNTICK_INLINE uint32_t sum_ip_options(const uint8_t* options, uint32_t size) {
+    using Words = uint32_t __attribute__((vector_size(16)));
+    using Offsets = int32_t __attribute__((vector_size(16)));
+    Words sums{};
+    SYNTICK_UNROLL
+    for (int32_t offset = 0; offset < int32_t{kMaxIpOptionsSize}; offset += sizeof(Words)) {
+      const Words words = load_raw<Words>(options + offset) &
+                          Words(Offsets{0, 4, 8, 12} + offset < static_cast<int32_t>(size));
+      sums += (words & 0xffff) + (words >> 16);
+    }
+    return sums[0] + sums[1] + sums[2] + sums[3];
+  }
+
   // Has no branch on the size of the options, which an attacker would vary.
   SYNTICK_INLINE PacketView strip_options(PacketView packet) {
     const uint32_t old_word = load_raw<uint32_t>(packet.data);
@@ -115,10 +128,8 @@ class StrippedPackets {
     const uint32_t new_word = (old_word & 0xff00) | to_wire(0x45000000 | (kIpv4HeaderSize + segment_size));
     store_raw(copy, new_word);
     // The checksum absorbs what the header has lost, so a wrong one stays wrong.
-    uint64_t sum = uint64_t{old_word} + ~new_word + load_raw<uint16_t>(packet.data + 10);
-    SYNTICK_UNROLL
-    for (uint32_t offset = kIpv4HeaderSize; offset < kIpv4HeaderSize + kMaxIpOptionsSize; offset += 4)
-      sum += load_raw<uint32_t>(packet.data + offset) & (0 - ((offset - header_size) >> 31));
+    const uint64_t sum = uint64_t{old_word} + ~new_word + load_raw<uint16_t>(packet.data + 10) +
+                         sum_ip_options(packet.data + kIpv4HeaderSize, header_size - kIpv4HeaderSize);
     store_raw(copy + 10, static_cast<uint16_t>(~finish_checksum(sum)));
     return {copy, kIpv4HeaderSize + segment_size};
   }
@@ -160,7 +171,16 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
   const std::span sample(job.packets, std::min(job.count, 16U));
   const bool is_mostly_ipv4 =
       2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) <= sample.size();
-  kernels.get_family(is_mostly_ipv4).process_packets(job);
+  // If most packets need stripping, the first pass would decide few.
+  const bool has_first_pass =
+      2 * static_cast<size_t>(std::ranges::count_if(
+              sample, [=](PacketView packet) { return has_minimal_header(packet, is_mostly_ipv4); })) >=
+      sample.size();
+  if (has_first_pass) {
+    kernels.get_family(is_mostly_ipv4).process_packets(job);
+  } else {
+    std::fill_n(job.outcomes, job.count, kUndecided);
+  }
 
   StrippedPackets stripped;
   PacketList lists[2];  // indexed by is_ipv4
@@ -173,7 +193,7 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
     const PacketView packet = stripped.strip_packet(all[index], is_ipv4);
     if (is_ipv4 != is_mostly_ipv4) {
       minority.set_packet(minority_count++, packet, index);
-    } else if (packet.data != all[index].data) {
+    } else if (!has_first_pass || packet.data != all[index].data) {
       majority.set_packet(majority_count++, packet, index);
     }
   });
@@ -182,12 +202,15 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
   for (const bool is_ipv4 : {false, true}) {
     const PacketList& list = lists[is_ipv4];
     if (list.count < kMinLanePackets) continue;
+    // A list of all packets is in their order, so its results need no scattering.
+    const bool is_whole = list.count == job.count;
     BatchResult result;
-    LaneJob list_job = make_job({list.packets, list.count}, job.services, job.key, result);
+    LaneJob list_job = is_whole ? job : make_job({list.packets, list.count}, job.services, job.key, result);
+    list_job.packets = list.packets;
     list_job.prefetch_queue = job.prefetch_queue;
     list_job.known_syns = job.known_syns;
     kernels.get_family(is_ipv4).process_packets(list_job);
-    list.scatter_results(result, job);
+    if (!is_whole) list.scatter_results(result, job);
   }
 }
 

@@ -51,12 +51,13 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
     return {reply.data, reply.data + reply.size};
   }
 
-  Packet draw_packet(bool is_ipv4) {
+  Packet draw_packet(bool is_ipv4, bool has_long_header = false) {
     Segment syn = generator_.draw_syn(is_ipv4);
     if (generator_.draw_below(30) == 0) syn.payload_size = static_cast<uint16_t>(generator_.draw_below(600));
     Packet packet =
         generator_.draw_flag() ? serialize_segment(syn) : serialize_segment(syn, generator_.draw_options());
-    if (generator_.draw_below(8) == 0) lengthen_ip_header(packet, 8 + 8 * generator_.draw_below(5));
+    if (has_long_header || generator_.draw_below(8) == 0)
+      lengthen_ip_header(packet, 8 + 8 * generator_.draw_below(5));
     if (generator_.draw_below(3) == 0) {
       constexpr uint8_t kValues[] = {0, 1, 2, 4, 6, 8, 0x10, 0x40, 0x46, 0x50, 0x60, 0x7f, 0xe0, 0xf0, 0xff};
       uint8_t& byte = packet[generator_.draw_below(static_cast<uint32_t>(packet.size()))];
@@ -78,10 +79,13 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
 };
 
 TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
-  for (int batch = 0; batch < 3000; ++batch) {
+  for (int batch = 0; batch < 3600; ++batch) {
+    // Batches of one family, and batches whose packets all have long IP headers, take shortcuts.
+    const bool has_long_headers = batch >= 3000;
     std::vector<Packet> packets(generator_.draw_below(kMaxBatchSize + 1));
-    const uint32_t ipv6_percent = generator_.draw_below(101);
-    for (Packet& packet : packets) packet = draw_packet(generator_.draw_below(100) >= ipv6_percent);
+    const uint32_t ipv6_percent = has_long_headers ? batch % 3 * 50 : generator_.draw_below(101);
+    for (Packet& packet : packets)
+      packet = draw_packet(generator_.draw_below(100) >= ipv6_percent, has_long_headers);
     process_packets(packets);
 
     std::vector<uint16_t> other_indexes;

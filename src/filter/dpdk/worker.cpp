@@ -69,7 +69,11 @@ void DpdkWorker::run_loop(WorkerContext& context) {
   IdlePolicy idle_policy;
   while (context.continue_running()) {
     uint32_t frame_count = transmit_host_frames();
-    for (FrameQueue& queue : queues_) frame_count += serve_queue(queue);
+    uint32_t syn_count = 0;  // the last queue is the SYNs'
+    for (FrameQueue& queue : queues_) frame_count += syn_count = serve_queue(queue);
+    // A batch has a fixed cost, so a busy worker lets a trickle on its other queues gather for one more.
+    if (syn_count > kBatchSize / 2 && frame_count - syn_count < kBatchSize / 8)
+      frame_count += serve_queue(queues_.back());
     if (frame_count != 0) {
       idle_policy.count_frames(frame_count);
     } else if (const int64_t sleep_ns = idle_policy.get_sleep_ns(get_monotonic_ns()); sleep_ns != 0) {
