@@ -23,8 +23,6 @@ class SynRecord {
         entry_(*static_cast<volatile uint64_t*>(&slot_)),
         hash_(hash) {}
 
-  SYNTICK_INLINE uint64_t get_hash() const { return hash_; }
-
   // Compares the hash's lowest `bit_count` bits.
   SYNTICK_INLINE SynVerdict get_verdict(uint32_t bit_count = kHashBitCount) const {
     return has_fingerprint(entry_, hash_, bit_count) ? static_cast<SynVerdict>(entry_ & kVerdictMask)
