@@ -16,6 +16,7 @@ IPV6_FRACTION = 0.1
 MSS_MIX = [[1460, 3], [1452, 1], [1440, 1], [1412, 1], [1400, 1], [1380, 1], [1360, 1]]
 RING_SIZE = 2048  # the filter's default
 WARM_UP_S = 0.2
+SESSION_LEAD_S = 0.01  # the sessions start first, and end a worker's sleep
 SEEDS = itertools.count(1)
 
 Counts = dict[str, float]
@@ -46,10 +47,14 @@ class MemifLink:
     def run_trial(self, duration_s: float, flood: Mapping[str, object] = {}, session_rate: float = 0,
                   ipv6_fraction: float = IPV6_FRACTION) -> Counts:
         """Without a rate_pps in `flood`, the generator keeps the rings full."""
-        interval: dict[str, object] = {"interval_s": [0, duration_s]}
-        plan = {"seed": next(SEEDS), "duration_s": duration_s, "fleet": {"service_endpoints": SERVICES},
+        start_s = SESSION_LEAD_S if session_rate else 0
+        end_s = start_s + duration_s
+        floods: list[Mapping[str, object]] = [
+            {**flood, "interval_s": [start_s, end_s]},
+            {"kind": "ack", "rate_pps": session_rate, "interval_s": [0, end_s]}]
+        plan = {"seed": next(SEEDS), "duration_s": end_s, "fleet": {"service_endpoints": SERVICES},
                 "clients": {"ipv6_fraction": ipv6_fraction, "source_count": 1000, "mss_mix": MSS_MIX},
-                "flood": [{**interval, **flood}, {**interval, "kind": "ack", "rate_pps": session_rate}]}
+                "flood": floods}
         first_session_queue = len(self.placement.worker_cpus) if self.is_steered and session_rate else 0
         print(json.dumps({"plan": plan, "first_session_queue": first_session_queue,
                           **dataclasses.asdict(self.placement)}), file=self.generator.stdin, flush=True)
