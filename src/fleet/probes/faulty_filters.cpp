@@ -294,9 +294,20 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history,
   }
   const auto server_count = static_cast<double>(std::ranges::count_if(
       view.statuses, [](const NodeStatus& status) { return !status.node.is_filter && !status.is_draining; }));
-  if (!all_filters.are_most_refused(server_count) && std::ranges::none_of(filters, [&](const auto& entry) {
-        return entry.second.are_most_refused(server_count);
-      }))
+  // The servers' own verdicts keep the filters out afterwards, so they must come first.
+  const auto refusing_count =
+      static_cast<double>(std::ranges::count_if(history.nodes, [&](const ProbedNode& node) {
+        return std::ranges::any_of(node.targets, [&](const ProbeTarget& target) {
+          return node.opens_only_controls(target, history.now_ms);
+        });
+      }));
+  const bool is_polarized =
+      std::ranges::all_of(filters | std::views::values, [&](const RefusalCounts& counts) {
+        return 2 * static_cast<double>(counts.refusals_by_server.size()) <= server_count;
+      });
+  if (!(is_polarized && 2 * refusing_count > server_count && all_filters.are_most_refused(server_count)) &&
+      std::ranges::none_of(filters,
+                           [&](const auto& entry) { return entry.second.are_most_refused(server_count); }))
     return;
   // If the servers are the cause, ejecting one filter would only move its players to the others.
   for (const auto& [index, counts] : filters) {
