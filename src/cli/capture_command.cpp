@@ -63,7 +63,7 @@ void run_capture(const CaptureFlags& flags) {
       log_warning("{}", error.what());  // a flooded node may miss a request
     }
     next_index = batch.next_index;
-    std::ranges::stable_sort(batch.samples, {}, &PacketSample::unix_time_us);
+    std::ranges::sort(batch.samples, {}, &PacketSample::unix_time_us);
     for (const PacketSample& sample : batch.samples) {
       if (sample_count == max_count) break;
       writer.write_packet(sample.unix_time_us, sample.get_headers(), sample.packet_size);

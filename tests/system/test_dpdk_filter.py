@@ -14,6 +14,8 @@ from scapy.layers.l2 import ARP, Ether
 
 from cookie_reference.packets import compute_checksum
 from harness.testbed import Testbed as NamespaceTestbed
+from support.background import repeat_in_background
+from support.capture import explain_capture
 from support.daemons import reload_node, write_config
 from support.dpdk import (FILTER_MAC, RING_SIZE, ROUTER_MAC, SYNTICK_DPDK, TAP_INTERFACE, MemifRouter,
                           format_memif_port, make_frame)
@@ -121,6 +123,15 @@ def test_no_truncated_frame_is_returned(router):
         segment = make_segment(IPV4_SERVICE)
         assert router.exchange_frames(SYN_QUEUE, [make_frame(segment)]) == [
             make_frame(segment, is_returned=True)]
+
+
+def test_a_capture_shows_the_syns_as_they_arrived(router, keyring_path, tmp_path):
+    node = router.start_filter()
+    frames = [make_frame(make_syn(service)) for service in SERVICES]
+    with repeat_in_background(lambda: router.exchange_frames(SYN_QUEUE, frames), 0.01):
+        packets = explain_capture(node, keyring_path, tmp_path, SERVICES, 50)
+    assert {(packet["destination"], packet["reason"]) for packet in packets} == {
+        (service, "syn_answered") for service in SERVICES}
 
 
 def test_other_traffic_for_a_service_address_is_returned_unchanged(router):

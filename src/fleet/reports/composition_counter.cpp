@@ -127,7 +127,7 @@ CompositionCounter::Weights CompositionCounter::select_prefixes() const {
   const double min_weight = kMinPrefixShare * static_cast<double>(packet_count_);
   std::vector<std::pair<Prefix, double>> candidates;
   for (const auto& [name, weight] : prefixes_) candidates.emplace_back(parse_prefix(name), weight);
-  std::ranges::stable_sort(candidates, std::greater(), [](const auto& entry) { return entry.first.length; });
+  std::ranges::sort(candidates, std::greater(), [](const auto& entry) { return entry.first.length; });
   std::vector<std::pair<Prefix, double>> heavy_prefixes;
   Weights selected;
   for (auto [prefix, weight] : candidates) {
@@ -144,7 +144,7 @@ std::vector<NamedShare> CompositionCounter::list_shares(const Weights& weights) 
   std::vector<NamedShare> shares;
   for (const auto& [name, weight] : weights)
     shares.push_back({name, weight / static_cast<double>(packet_count_)});
-  std::ranges::stable_sort(shares, std::greater(), &NamedShare::share);
+  std::ranges::sort(shares, std::greater(), &NamedShare::share);
   shares.resize(std::min(shares.size(), kMaxListedShareCount));
   for (NamedShare& entry : shares) entry.share = std::round(entry.share * 1e4) / 1e4;
   return shares;

@@ -100,7 +100,7 @@ void ReportBuilder::add_floods(std::span<const Flood> floods) {
     component->peak_rate = std::max(component->peak_rate, flood.peak_rate);
     total_rate += flood.rate;
   }
-  std::ranges::stable_sort(components, std::greater(), &FloodComponent::peak_rate);
+  std::ranges::sort(components, std::greater(), &FloodComponent::peak_rate);
   components.resize(std::min(components.size(), kMaxComponentCount));
   report_->peak_rate = std::max({report_->peak_rate, total_rate, components.front().peak_rate});
 }
