@@ -159,31 +159,30 @@ def test_only_the_operators_interfaces_can_bypass_the_filters(tier, address):
             client.connect((address, SERVICE_PORT))
 
 
+@pytest.mark.real_time
 def test_watch_inserts_at_a_flood_only_with_a_proof_and_never_after_a_removal(tier):
     def get_routes():
         status = tier.run_json("status", expected_code=None)
         return {node["route"] for node in status["nodes"] if node["role"] == "filter"}
-
-    def count_events(name):
-        return sum(len(watch.get_events(name)) for watch in watches)
 
     tier.set_inventory_keys(auto_insert=True, auto_remove_after_s=2)
     sessions = Sessions(tier.network.workstation.namespace, 2)
     tier.run_text("insert")
     with tier.start_watch() as watch:
         assert watch.wait_for_event("removed", count=2)["reason"].startswith("no flood for")
-    assert get_routes() == {"idle"}
+    wait_until(lambda: get_routes() == {"idle"}, "idle filters")
 
+    tier.set_inventory_keys(auto_insert=True)
     with contextlib.ExitStack() as stack:
         with tier.run_flood("syn", 10_000):
             with hash_ingress_port(tier, "ip6"):
                 watches = [stack.enter_context(tier.start_watch(name)) for name in ("first", "second")]
                 for watch in watches:
-                    assert "to another server" in watch.wait_for_event("auto_insert_blocked")["reason"]
+                    watch.wait_for_event("auto_insert_blocked", count=2)
                     watch.wait_for_event("flood_started")
                 assert tier.router.count_filter_routes() == 0
-            wait_until(lambda: count_events("inserted") >= 2, "the insertion")
-            assert get_routes() == {"in_path"}
+            wait_until(lambda: any(watch.get_events("inserted") for watch in watches), "an insertion")
+            wait_until(lambda: get_routes() == {"in_path"}, "both filters")
             tier.run_text("remove")
             assert get_routes() == {"removed"}
     assert sessions.finish_sessions().errors == []

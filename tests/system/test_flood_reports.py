@@ -29,6 +29,7 @@ def fleet(tmp_path, nodes):
 
 
 @pytest.mark.slow
+@pytest.mark.real_time
 @pytest.mark.sanitized
 def test_a_report_describes_the_flood_and_survives_restarts(fleet, tmp_path):
     def get_latest_report():
