@@ -5,10 +5,13 @@ stayed ready for 4.86 and 3.71 s, against 1.24 and 1.10 s without the deletion.
 
 **Cause.** `LinkMonitor::update_report` dumps the links and calls ethtool before each sample. Both wait for the lock, and `/status` serves the last report meanwhile.
 
-**Fix (F11).** A second thread takes over the sampling once the first has not read the links for 500 ms. It needs no lock: the host's tap,
+**Fix (F11).** A second thread takes over the sampling once the first is 100 ms late. It needs no lock: the host's tap,
 the program's counters and /proc/net/dev. It cannot see the carrier, so it cannot tell a loss from a driver that rebuilds its rings, and for that
 reason the bug first stayed open. It need not: a rebuild loses one burst, and this thread reports only a loss in each of four intervals in a row.
 A loss of a whole second is one, whatever its cause.
+
+The first version held every window with one such sample to that rule. Short, repeated waits for the lock then mix both threads' samples at uneven intervals, which delays
+the report; three tests missed their 2 s in one run on a busy machine. Now the next read of an unchanged link confirms the earlier samples.
 
 | Option | Why not (on paper) |
 |---|---|

@@ -58,8 +58,6 @@ Link parse_link(const nlmsghdr& message) {
   }
   link.program_id = read_attribute<uint32_t>(programs[IFLA_XDP_DRV_PROG_ID]);
   link.generic_program_id = read_attribute<uint32_t>(programs[IFLA_XDP_SKB_PROG_ID]);
-  link.transmitted_count = statistics.tx_packets;
-  link.transmit_failure_count = statistics.tx_dropped + statistics.tx_errors;
   link.dropped_count = statistics.rx_dropped;
   // Drivers choose between these counters, and some repeat one in another.
   link.overflow_count =
@@ -90,15 +88,14 @@ Link read_link(uint32_t index) {
   return link;
 }
 
-void read_transmit_counts(Link& link) {
+std::optional<TransmitCounts> read_transmit_counts(const Interface& interface) {
   constexpr size_t kPacketsColumn = 9;  // followed by the errors and the drops
   std::ifstream table("/proc/thread-self/net/dev");
-  for (std::string word; table >> word && word != link.name + ":";) continue;
+  for (std::string word; table >> word && word != interface.name + ":";) continue;
   std::array<uint64_t, kPacketsColumn + 3> columns{};
   for (uint64_t& column : columns) table >> column;
-  if (!table) return;
-  link.transmitted_count = columns[kPacketsColumn];
-  link.transmit_failure_count = columns[kPacketsColumn + 1] + columns[kPacketsColumn + 2];
+  if (!table) return std::nullopt;
+  return TransmitCounts{columns[kPacketsColumn], columns[kPacketsColumn + 1] + columns[kPacketsColumn + 2]};
 }
 
 }  // namespace syntick

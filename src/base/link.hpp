@@ -26,16 +26,19 @@ struct Link : Interface {
   uint8_t bond_hash_policy = 0;
   uint32_t program_id = 0;          // of the native XDP program, or 0
   uint32_t generic_program_id = 0;  // of the generic one
-  uint64_t transmitted_count = 0;
-  uint64_t transmit_failure_count = 0;
-  uint64_t dropped_count = 0;   // of received packets
-  uint64_t overflow_count = 0;  // frames that found the receive ring or the card's buffer full
+  uint64_t dropped_count = 0;       // of received packets
+  uint64_t overflow_count = 0;      // frames that found the receive ring or the card's buffer full
 };
 
 // Both throw std::system_error.
 std::vector<Link> read_links();
 Link read_link(uint32_t index);
-// Updates the two transmit counts. Unlike netlink, this does not wait for the kernel's RTNL lock.
-void read_transmit_counts(Link& link);
+
+struct TransmitCounts {
+  uint64_t packet_count;
+  uint64_t failure_count;
+};
+// Unlike netlink, this does not wait for the kernel's RTNL lock. Empty if no device has that name any more.
+std::optional<TransmitCounts> read_transmit_counts(const Interface& interface);
 
 }  // namespace syntick

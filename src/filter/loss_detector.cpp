@@ -54,12 +54,16 @@ bool LossDetector::is_loss_confirmed() const {
   return true;
 }
 
+void LossDetector::confirm_link(int64_t monotonic_ms) {
+  for (FrameCounts& sample : samples_) sample.is_link_known |= sample.monotonic_ms <= monotonic_ms;
+}
+
 void LossDetector::add_sample(int64_t monotonic_ms, const FrameCounts& counts) {
   // Drivers reset their counters when they rebuild their rings.
   if (!samples_.empty() && (counts.transmitted < samples_.back().transmitted ||
                             counts.transmit_failures < samples_.back().transmit_failures))
     samples_.clear();
-  samples_.push_back(counts);
+  samples_.emplace_back(counts).monotonic_ms = monotonic_ms;
   if (samples_.size() > kWindowSampleCount) samples_.pop_front();
   if (samples_.size() < 2) return;
 

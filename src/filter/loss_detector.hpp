@@ -20,6 +20,7 @@ struct FrameCounts {
   uint64_t unhandled = 0;  // frames for a service that the program passed to the host's kernel
   // False while the links cannot be read. A driver may then be rebuilding its rings, which loses a burst.
   bool is_link_known = true;
+  int64_t monotonic_ms = 0;  // set by add_sample()
 };
 
 struct FrameLoss {
@@ -36,6 +37,8 @@ class LossDetector {
   void add_sample(int64_t monotonic_ms, const FrameCounts& counts);
   // Call when later counts are not comparable with the earlier ones.
   void discard_samples() { samples_.clear(); }
+  // Call when the links were unchanged at `monotonic_ms`, which settles the earlier samples.
+  void confirm_link(int64_t monotonic_ms);
 
   // Present from a significant loss until frames return again, or for some time if none arrive.
   const std::optional<FrameLoss>& get_loss() const { return loss_; }

@@ -52,6 +52,17 @@ TEST_F(LossDetectorTest, ReportsOnlyALastingLossWhileTheLinkIsUnknown) {
   EXPECT_TRUE(add_samples(4, 100, 0));
 }
 
+TEST_F(LossDetectorTest, ReportsABurstOnceTheLinkProvesUnchanged) {
+  add_samples(10, 0, 0);
+  counts_.is_link_known = false;
+  EXPECT_FALSE(add_samples(2, 5, 0));
+  counts_.is_link_known = true;
+  detector_.confirm_link(time_ms_ - 1);
+  EXPECT_FALSE(add_samples(1, 0, 0));
+  detector_.confirm_link(time_ms_);
+  EXPECT_TRUE(add_samples(1, 0, 0));
+}
+
 TEST_F(LossDetectorTest, UsesFailuresIfTheDriverDoesNotCountFrames) {
   counts_.transmitted.reset();
   EXPECT_FALSE(add_samples(20, 100, 0));

@@ -13,6 +13,9 @@
 namespace syntick {
 namespace {
 
+// A sample that is this late is taken without the links.
+constexpr int64_t kMaxSampleDelayMs = 100;
+
 // These drivers add an XDP frame to tx_packets as soon as it has left. Others never do (mlx5), or only when
 // they need its descriptor (ice, virtio_net), or once a second (bnxt_en).
 bool counts_xdp_frames(const Member& member) {
@@ -73,7 +76,7 @@ void LinkMonitor::run_loop(WorkerContext& context) {
     } catch (const std::runtime_error& error) {
       report_.problems = {error.what()};
     }
-    link_read_ms_ = get_monotonic_ms();
+    lockless_sample_ms_ = get_monotonic_ms() + kMaxSampleDelayMs;
   }
   while (context.continue_running()) {
     notifications_.discard_notifications();
@@ -89,14 +92,12 @@ void LinkMonitor::run_loop(WorkerContext& context) {
 
 void LinkMonitor::run_lockless_loop(WorkerContext& context) {
   while (context.continue_running()) {
-    context.wait_for_input(std::span<const int>(),
-                           LossDetector::kSampleIntervalMs * kNanosecondsPerMillisecond);
-    const std::lock_guard lock(sampling_mutex_);
-    if (!link_read_ms_ || get_monotonic_ms() - *link_read_ms_ < 2 * LossDetector::kSampleIntervalMs) continue;
-    const uint64_t returned_before = program_.read_counters().get_returned_count();
-    Topology topology = get_report().topology;
-    std::ranges::for_each(topology.members, read_transmit_counts);
-    add_sample(topology, {.returned_before = returned_before, .transmitted = 0, .is_link_known = false});
+    std::unique_lock lock(sampling_mutex_);
+    if (get_monotonic_ms() >= lockless_sample_ms_) add_sample(get_report().topology, false);
+    const int64_t timeout_ms =
+        std::clamp<int64_t>(lockless_sample_ms_ - get_monotonic_ms(), 0, LossDetector::kSampleIntervalMs);
+    lock.unlock();
+    context.wait_for_input(std::span<const int>(), timeout_ms * kNanosecondsPerMillisecond);
   }
 }
 
@@ -117,12 +118,12 @@ void LinkMonitor::update_report() {
   if (is_sample_due) next_sample_ms_ = get_monotonic_ms() + LossDetector::kSampleIntervalMs;
   Report report = get_report();
   try {
-    const uint64_t returned_before = program_.read_counters().get_returned_count();
+    const int64_t read_ms = get_monotonic_ms();
     const Topology previous = std::exchange(report.topology, read_topology(interface_));
     report.overflow_count += count_new_overflows(previous, report.topology);
     apply_topology(report.topology);
     if (is_sample_due) {
-      sample_frame_counts(report.topology, returned_before);
+      sample_frame_counts(report.topology, read_ms);
       program_.update_offered_rates(report.overflow_count);
     }
     report.problems = find_problems(report.topology);
@@ -155,7 +156,7 @@ std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
   return problems;
 }
 
-void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returned_before) {
+void LinkMonitor::sample_frame_counts(const Topology& topology, int64_t read_ms) {
   decltype(sampled_members_) members;
   uint64_t xdp_failure_count = 0;
   for (const Member& member : topology.members) {
@@ -163,20 +164,27 @@ void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returne
     if (!counts_xdp_frames(member)) xdp_failure_count += count_xdp_transmit_failures(member);
   }
   const std::lock_guard lock(sampling_mutex_);
-  link_read_ms_ = get_monotonic_ms();
   xdp_failure_count_ = xdp_failure_count;
   // Frames bypass the program while a driver rebuilds its rings, which may end after this sample.
   const bool has_changed = std::exchange(sampled_members_, members) != members;
   if (std::exchange(has_link_changed_, has_changed) || has_changed) loss_detector_.discard_samples();
-  add_sample(topology, {.returned_before = returned_before, .transmitted = 0});
+  loss_detector_.confirm_link(read_ms);
+  add_sample(topology, true);
 }
 
 // Needs `sampling_mutex_`.
-void LinkMonitor::add_sample(const Topology& topology, FrameCounts counts) {
-  counts.transmit_failures = xdp_failure_count_;
+void LinkMonitor::add_sample(const Topology& topology, bool is_link_known) {
+  lockless_sample_ms_ =
+      get_monotonic_ms() + LossDetector::kSampleIntervalMs + (is_link_known ? kMaxSampleDelayMs : 0);
+  FrameCounts counts{.returned_before = program_.read_counters().get_returned_count(),
+                     .transmitted = 0,
+                     .transmit_failures = xdp_failure_count_,
+                     .is_link_known = is_link_known};
   for (const Member& member : topology.members) {
-    counts.transmit_failures += member.transmit_failure_count;
-    *counts.transmitted += member.transmitted_count;
+    const std::optional<TransmitCounts> member_counts = read_transmit_counts(member);
+    if (!member_counts) return loss_detector_.discard_samples();
+    counts.transmit_failures += member_counts->failure_count;
+    *counts.transmitted += member_counts->packet_count;
   }
   if (!std::ranges::all_of(topology.members, counts_xdp_frames)) counts.transmitted.reset();
   std::unique_lock lock(mutex_);

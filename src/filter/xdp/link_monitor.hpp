@@ -39,8 +39,8 @@ class LinkMonitor {
   void update_report();
   void apply_topology(const Topology& topology);
   std::vector<std::string> find_problems(const Topology& topology);
-  void sample_frame_counts(const Topology& topology, uint64_t returned_before);
-  void add_sample(const Topology& topology, FrameCounts counts);
+  void sample_frame_counts(const Topology& topology, int64_t read_ms);
+  void add_sample(const Topology& topology, bool is_link_known);
 
   Interface interface_;
   uint32_t server_mtu_;
@@ -56,8 +56,8 @@ class LinkMonitor {
   std::mutex sampling_mutex_;  // for the following members; taken before `mutex_`
   HostTap host_tap_;
   LossDetector loss_detector_;
-  uint64_t xdp_failure_count_ = 0;  // that only ethtool reports
-  std::optional<int64_t> link_read_ms_;
+  uint64_t xdp_failure_count_ = 0;          // that only ethtool reports
+  int64_t lockless_sample_ms_ = INT64_MAX;  // when run_lockless_loop() is to take the next sample
 
   mutable std::mutex mutex_;  // for the following members
   std::shared_ptr<const ServiceSet> services_;
