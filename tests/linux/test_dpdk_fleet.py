@@ -45,6 +45,7 @@ def tier(tmp_path, tmp_path_factory):
 
 def test_insertion_a_pause_a_kill_and_removal_cost_no_session(tier):
     node, router = tier.fleet.filter, tier.router
+    router.wait_for_sessions(len(tier.fleet.nodes))
     command = replace_xdp_filter(tier)
 
     def start_filter():
@@ -55,15 +56,14 @@ def test_insertion_a_pause_a_kill_and_removal_cost_no_session(tier):
         return node.fetch_status()["counters"]["packets"]["syn_answered"]
 
     def wait_for_answers():
+        router.wait_for_sessions(len(tier.fleet.nodes))
         router.wait_for_filter_route(is_expected=True)
         expected_count = count_answered_syns() + 20
         wait_until(lambda: count_answered_syns() >= expected_count, "20 answered SYNs")
 
+    wait_until(lambda: router.count_bgp_sessions() == len(tier.fleet.servers), "the old session's end")
     start_filter()
-    wait_until(lambda: router.has_bgp_session(node.host.addresses[0])
-               and node.host.namespace.run_command("ss", "-Htn", "state", "established", "dst",
-                                                   node.host.gateways[0])
-               and router.count_bgp_sessions() == len(tier.fleet.nodes), "BGP through the TAP device")
+    router.wait_for_sessions(len(tier.fleet.nodes))
     sessions = Sessions(tier.network.workstation.namespace, len(tier.fleet.servers))
     assert tier.run_json("insert")["verified"]
     wait_for_answers()

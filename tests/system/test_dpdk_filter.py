@@ -3,6 +3,7 @@
 import pathlib
 import random
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -13,6 +14,7 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.layers.l2 import ARP, Ether
 
 from cookie_reference.packets import compute_checksum
+from harness.host import REPOSITORY_ROOT
 from harness.testbed import Testbed as NamespaceTestbed
 from support.background import repeat_in_background
 from support.capture import explain_capture
@@ -232,8 +234,8 @@ def test_a_second_filter_fails_and_leaves_the_first_in_place(host, router):
 
 def test_an_idle_worker_sleeps_and_then_answers_a_whole_ring(router):
     node = router.start_filter()
-    thread, = [path for path in pathlib.Path(f"/proc/{node.process.pid}/task").iterdir()
-               if (path / "comm").read_text() == "filter-0\n"]
+    thread, = wait_until(lambda: [path for path in pathlib.Path(f"/proc/{node.process.pid}/task").iterdir()
+                                  if (path / "comm").read_text() == "filter-0\n"], "the worker's thread")
 
     def count_sleeps():
         return int(re.search(r"^voluntary_ctxt_switches:\t(\d+)", (thread / "status").read_text(), re.M)[1])
@@ -293,6 +295,14 @@ def test_a_port_that_cannot_start_names_the_fix(tmp_path_factory, keyring_path, 
                          "--admin-listen=127.0.0.1:0", "--dpdk-port", port, *flags,
                          expected_code=expected_code)
     assert expected_text in result.stderr
+
+
+@pytest.mark.root
+def test_syntick_announces_the_example_configuration(host, tmp_path):
+    path = shutil.copy(REPOSITORY_ROOT / "packaging/dpdk/examples/filter.toml", tmp_path)
+    run_command(SYNTICK_DPDK, "check", path)
+    run_syntick("filter", "announce", "--config", path)
+    assert "192.0.2.1" in host.run_ip("route show table 100")
 
 
 def test_only_syntick_dpdk_links_dpdk():
