@@ -3,6 +3,7 @@
 #   make build-dpdk   those and build/bin/syntick-dpdk
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
+#   make demo-dpdk    the main job on one DPDK filter over memif, scaled to this machine; needs root
 #   make test         unit tests, then tests on real processes
 #   make test-slow    the long tests and the further rows of each matrix, which `make test` leaves out
 #   make test-drivers the filter and the server on real drivers, in emulated guests; needs root
@@ -34,7 +35,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build build-dpdk demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
+.PHONY: build build-dpdk demo demo-linux demo-dpdk build-benchmark build-tests build-previous test test-unit test-processes test-slow
 .PHONY: test-unit-simulation test-unit-components
 .PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 .PHONY: guest-images test-drivers fuzz lint package package-bookworm package-trixie clean
@@ -57,6 +58,10 @@ demo: build
 demo-linux: build
 	@$(INSTALL_PACKAGES) demo demo-linux
 	lab/linux/demo
+
+demo-dpdk: build-dpdk
+	@$(INSTALL_PACKAGES) demo demo-linux
+	lab/demo-dpdk
 
 # Called by bench/run. A benchmark that is a script measures the product's binaries.
 build-benchmark:

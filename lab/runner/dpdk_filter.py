@@ -17,7 +17,7 @@ from runner.nodes import Node
 from runner.pinning import DpdkCpus
 from runner.placement import Machine, NodePlacement
 from runner.records import CounterSample, MachineRecord, flatten_counters
-from runner.scenario import LabSettings
+from runner.scenario import Scenario
 from runner.schema import make_document
 
 
@@ -33,9 +33,10 @@ class DpdkFilter(Node):
         options: dict[str, object],
         clock: NodeClock,
         source: KeyringSource,
-        settings: LabSettings,
+        scenario: Scenario,
         cpus: list[int],
     ) -> None:
+        settings = scenario.lab
         options = options | {
             "ring-size": settings.ring_size,
             "steering": str(settings.flow_rules).lower(),
@@ -43,6 +44,12 @@ class DpdkFilter(Node):
         }
         super().__init__(name, placement, options, clock, source)
         self._ring_size = settings.ring_size
+        # libfaketime takes a global lock at each clock read, which the workers make for each batch.
+        self.has_true_clock = (
+            scenario.start_unix_time_s is None
+            and not clock.offset_ms
+            and all(event.action != "step_clock" or event.role != "filter" for event in scenario.event)
+        )
 
     async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
         port = (

@@ -102,6 +102,10 @@ class LocalFleet:
             indexes = [index for _, index in event.get_nodes()]
             await asyncio.to_thread(self._peer_network.set_partitioned, indexes, is_partitioned)
 
+    def list_spare_filters(self) -> list[Node]:
+        first_index = self._scenario.fleet.filters - self._scenario.fleet.spare_filters
+        return [node for node in self.nodes.values() if node.role == "filter" and node.index >= first_index]
+
     def select_nodes(self, event: Event) -> list[Node]:
         return [self.nodes[key] for key in event.get_nodes() if key in self.nodes]
 
@@ -212,8 +216,7 @@ class LocalFleet:
         if is_linux:
             return LinuxNode(name, placement, options, clock, source, settings, self._machine)
         if is_dpdk:
-            lab = self._scenario.lab
-            return DpdkFilter(name, placement, options, clock, source, lab, self._dpdk_cpus.filter)
+            return DpdkFilter(name, placement, options, clock, source, self._scenario, self._dpdk_cpus.filter)
         options["tunnel-peer"] = sorted({machine.address for machine in settings.inventory.machine})
         options["datagrams-per-send"] = self._scenario.lab.datagrams_per_send
         return Node(name, placement, options, clock, source)

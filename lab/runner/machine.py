@@ -14,7 +14,14 @@ from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import CorePinner, pin_filter_threads, pin_queues, reserve_dpdk_cpus, separate_hosts
+from runner.pinning import (
+    CorePinner,
+    demote_spare_filters,
+    pin_filter_threads,
+    pin_queues,
+    reserve_dpdk_cpus,
+    separate_hosts,
+)
 from runner.placement import Machine
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
@@ -99,6 +106,8 @@ class MachineRun:
         await traffic.open_sessions()
         pinner.assign_cores(supervisor.processes)
         separate_hosts(fleet.linux_nodes, supervisor.processes, dpdk_cpus)
+        if dpdk_cpus.filter:
+            demote_spare_filters(node.process for node in fleet.list_spare_filters())
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:

@@ -14,6 +14,7 @@ class Node:
 
     process: Process
     has_daemon = True
+    has_true_clock = False
 
     def __init__(
         self,
@@ -46,7 +47,8 @@ class Node:
 
     def _make_command(self, program: str, options: dict[str, object]) -> list[str]:
         arguments = format_options(self._options | options | {"keyring": self.source.path})
-        return [*self.clock.fake_clock.make_command_prefix(), get_binary(program), self.role, *arguments]
+        prefix = [] if self.has_true_clock else self.clock.fake_clock.make_command_prefix()
+        return [*prefix, get_binary(program), self.role, *arguments]
 
     async def _start_process(self, supervisor: Supervisor, usage_role: str, command: list[str]) -> Message:
         """Returns its `listening` event."""

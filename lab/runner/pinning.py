@@ -21,6 +21,7 @@ FORWARDING_CORE_COUNT = 2
 MIN_PINNED_MEMIF_RATE = 1_000_000
 # Makes the scheduler move other programs' threads off a queue's CPU.
 QUEUE_NICENESS = -10
+SPARE_NICENESS = 19
 
 
 @dataclass
@@ -78,6 +79,12 @@ def pin_filter_threads(nodes: list[LinuxNode]) -> None:
         os.sched_setaffinity(thread_id, [cpu])
 
 
+def demote_spare_filters(processes: Iterable[Process]) -> None:
+    """A spare shares the CPUs of the filter in the path, which its idle polling would interrupt."""
+    for thread_id in (item for process in processes for item in _list_packet_workers(process)):
+        os.setpriority(os.PRIO_PROCESS, thread_id, SPARE_NICENESS)
+
+
 def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkCpus) -> None:
     """Keeps the hosts off the CPUs of the threads that every packet of the players crosses.
 
@@ -88,6 +95,8 @@ def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkC
         return
     host_cpus, forwarding_cpus = shared_cpus[:-FORWARDING_CORE_COUNT], shared_cpus[-FORWARDING_CORE_COUNT:]
     os.sched_setaffinity(0, host_cpus)
+    if nodes:  # needs root
+        os.setpriority(os.PRIO_PROCESS, 0, QUEUE_NICENESS)  # it relays the path to the memif gateway
     for process in processes:
         is_forwarding = process.role in ("router", "clients", "memif-gateway")
         for thread_id in _list_threads(process):

@@ -72,7 +72,8 @@ class Monitor:
         if self._fleet.memif_gateway:  # first, because its rates change on whole seconds
             await self._fleet.memif_gateway.take_sample()
         usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds())
-        for process in self._supervisor.processes:
+        # The filters come first, because a criterion divides their CPU time by the samples' interval.
+        for process in sorted(self._supervisor.processes, key=lambda process: process.role != "filter"):
             role = process.role
             usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + process.read_cpu_seconds()
             usage.resident_bytes[role] = usage.resident_bytes.get(role, 0) + process.read_resident_bytes()

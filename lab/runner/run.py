@@ -56,10 +56,10 @@ def run_locally(name: str, scenario: Scenario, scale: float, output_directory: P
             flood.rate_pps = capacity_pps * (flood.capacity_multiple or 0)
     inventory = make_local_inventory(scenario, get_usable_core_count())
     settings = RunSettings(name, scenario, scale, inventory, capacity_pps, notes)
-    return judge_directories([_run_machine(settings, output_directory)], output_directory)
+    return judge_directories([run_machine(settings, output_directory)], output_directory)
 
 
-def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
+def run_machine(settings: RunSettings, output_directory: Path) -> Path:
     scenario, machine = settings.scenario, settings.inventory.machine[0]
     print(
         f"{format_title(settings)}: {machine.servers} servers, {machine.filters} filters, "
@@ -110,7 +110,7 @@ def _run_calibration(original: Scenario, flood: Flood, output_directory: Path) -
         "capacity calibration", scenario, 1, make_local_inventory(scenario, get_usable_core_count())
     )
     original.lab.filter_workers = settings.inventory.machine[0].filter_workers
-    results = read_results([_run_machine(settings, output_directory)])
+    results = read_results([run_machine(settings, output_directory)])
     edges_s = numpy.arange(scenario.duration_s + 1.0)
     samples = results.get_node_samples("filter")
     capacity_pps = float(compute_node_rates(samples, lambda sample: sample.syns_answered, edges_s).max())
