@@ -113,3 +113,39 @@ def test_namespace_of_a_stopped_server_ends_with_its_testbed(nodes, keyring_path
             host.start_application()
             host.start_server().stop()
         wait_until(lambda: "observer" not in observer.run_ip("link show"), "the end of the namespace")
+
+
+# A ring holds 3 s of this flood, so that no stall of a shared core drops a frame.
+DPDK_SCENARIO = """
+duration_s = 9
+fleet = { servers = 2, filters = 2, spare_filters = 1, failover_ms = 600 }
+clients = { arrival_rate = [[0, 100]], lifetime_s = 0.1 }
+sessions = { count = 100, request_rate = 100 }
+flood = [{ kind = "syn", interval_s = [0, 9], rate_pps = 5000 },
+         { kind = "ack", interval_s = [0, 9], rate_pps = 200 }]
+event = [{ at_s = 2, action = "insert", role = "filter", index_range = [0, 1] },
+         { at_s = 5, action = "kill", role = "filter", index_range = [0, 0] }]
+phase = [{ name = "unfiltered", interval_s = [0, 2] }, { name = "spare", interval_s = [7, 9] }]
+lab = { packets_per_datagram = 20, router_round_us = 1000, filter_workers = 2, max_server_flood_pps = 500 }
+"""
+
+
+@pytest.mark.slow
+def test_spare_dpdk_filter_takes_over_and_undelivered_flood_is_not_answered(tmp_path):
+    report = run_scenario(tmp_path, "--filters=dpdk", scenario=DPDK_SCENARIO)
+    assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P3", "P4")] == ["held"] * 4
+    changes = json.loads((tmp_path / "local/machine.json").read_text())["path_changes"]
+    path = []
+    for change in changes:
+        (path.append if change["is_in_path"] else path.remove)(change["filter_index"])
+    assert changes[0]["filter_index"] == 0 and path == [1]
+    flood, counters = report["figures"]["memif_flood"], report["counters"]
+    assert flood["offered"] == pytest.approx(45_000, rel=0.02)
+    assert flood["undelivered"] == pytest.approx(9 * flood["sent_to_servers"], rel=0.25)
+    # The rest is in the dead filter's rings.
+    assert 20_000 < flood["answered"] < flood["offered"] - flood["undelivered"] - flood["sent_to_servers"]
+    assert counters["memif"]["flood_replies.0"] > 0 and counters["memif"]["flood_replies.1"] > 0
+    unfiltered, spare = report["figures"]["phases"]
+    assert unfiltered["forged_syn_acks_pps"] < 0.3 * unfiltered["flood_pps"] < unfiltered["undelivered_pps"]
+    assert spare["breakdown"]["filter_worker_pps"]["lowest"] > 0
+    assert {"filter-1", "server receive"} <= spare["breakdown"]["cores"].keys()

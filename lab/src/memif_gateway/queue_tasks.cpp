@@ -22,7 +22,7 @@ SendTask::SendTask(FilterLinks& filters, const Population& population, uint16_t 
 uint32_t SendTask::send_frames(double time_s) {
   const MemifFlood::Batch batch = time_s < 0 ? MemifFlood::Batch{} : flood_.take_due_batch(time_s);
   if (batch.count != 0) {
-    last_batch_time_s_ = time_s;
+    last_batch_time_s_ = filters_.path_mask != 0 ? time_s : -1;
   } else if (time_s >= 0 && time_s < last_batch_time_s_ + kMaxBatchGapS) {
     return 0;
   }
@@ -30,12 +30,14 @@ uint32_t SendTask::send_frames(double time_s) {
   const uint32_t routed_count = std::min(input_.get_size(), kMaxRoutedCount);
   send_routed_frames(routed_count, ring, batch.count);
   if (ring == nullptr) {
-    counters_.flood_unfiltered.add(batch.count);
-  } else {
-    const uint32_t sent_count = ring->send_flood(*batch.forger, random_, batch.count);
-    counters_.flood_sent.add(sent_count);
-    counters_.flood_ring_drops.add(batch.count - sent_count);
+    // Counting is no work, so the thread may sleep.
+    for (uint32_t count = batch.count; count != 0; count = flood_.take_due_batch(time_s).count)
+      counters_.flood_unfiltered.add(count);
+    return routed_count;
   }
+  const uint32_t sent_count = ring->send_flood(*batch.forger, random_, batch.count);
+  counters_.flood_sent.add(sent_count);
+  counters_.flood_ring_drops.add(batch.count - sent_count);
   return routed_count + batch.count;
 }
 
