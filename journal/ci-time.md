@@ -20,7 +20,7 @@ The gains are estimates from the times of single tests. The machine was not idle
 
 | Change | Gain alone |
 |---|---|
-| `test-linux` has 20 workers on 8 cores, and the sanitizers 10 and 9 on 7 and 6. `make test` starts with them. | 400 s |
+| `test-linux` has 16 workers on 8 cores, and the sanitizers 9 and 8 on 7 and 6. `make test` starts with them. | 400 s |
 | The linters, the forgery count and the simulations run as SCHED_IDLE, from their build until the audit, off the scenarios' cores. | 400 s |
 | ThreadSanitizer runs one row of each matrix, and the rows that differ only for the BPF programs run under no sanitizer. Every row still runs without one. | 100 s |
 | Tests that wait for a minute or more start first. | Up to 150 s of tail |
@@ -28,6 +28,21 @@ The gains are estimates from the times of single tests. The machine was not idle
 
 That gives about 31 minutes. Under ThreadSanitizer and 18 workers on 8 cores, a scenario was invalid for an event that came 1.4 s late. So every test of the
 lab's runner is now `real_time`: it has two cores, after the tests that wait or in `test-system`.
+
+## The RTNL lock is the limit
+
+Wrong guess: that only CPU limits the number of workers. With 28 workers on 8 cores, beside other runs, a netlink request waited for a median of 0.08 s, and
+three tests missed their 2 s for a loss report. Samples of the blocked tasks' stacks showed the holder. When a device is deleted, `tcx_uninstall` waits for an RCU
+grace period of 30 ms for each of its hooks, under the lock, and XDP's dispatcher does the same. That was 70% of the time. At an estimated 0.1 to 0.15 s for each
+of CI's 3,400 tests with namespaces, no number of workers gets that phase much below 8 minutes.
+
+| Change | Why |
+|---|---|
+| 39 workers in all, instead of the 45 first chosen | More only wait for the lock. |
+| Short and long tests are mixed by a hash of their ids | With the long modules first, the second half had only short tests, and so several times the rate of deletions. |
+| The tests of that 2 s limit are `exclusive` | The limit is unchanged. The report while the lock is held has its own test. |
+
+Expedited grace periods would remove the limit, but that is a setting of the whole machine.
 
 ## Not used
 

@@ -72,7 +72,10 @@ def require_cookies_on_every_queue(link):
 
 
 def wait_for_loss_report(link, node, frame):
-    """Send `frame` 50 times a second. The limit is on the filter's clock, which a slow reply cannot move."""
+    """Send `frame` 50 times a second. The limit is on the filter's clock, which a slow reply cannot move.
+
+    The caller must be `exclusive`: the filter needs more samples while it waits for the RTNL lock.
+    """
     link.send_frame(frame)
     link.send_frame(frame)
     deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
@@ -143,6 +146,7 @@ def test_no_thread_keeps_cap_sys_admin(link):
         assert not int(fields["CapPrm"], 16) & 1 << CAP_SYS_ADMIN, fields["Name"]
 
 
+@pytest.mark.exclusive
 def test_frames_that_the_driver_drops_are_reported(link):
     node = link.start_filter()
     link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
@@ -160,6 +164,7 @@ def test_frames_that_are_lost_without_a_count_leave_the_filter_ready(link):
     assert node.get_counters()["packets"]["segment"] > 0 and link.receive_frame(0.1) is None
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""), (b"", TOO_MANY_TAGS)],
                          ids=["another_mac_address", "three_tags"])
 def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags):

@@ -2,6 +2,7 @@
 
 import collections
 import fnmatch
+import os
 import zlib
 
 # The tests of the BPF programs, whose results depend on the kernel's release.
@@ -17,13 +18,11 @@ BPF_MATRIX_MODULES = {f"test_kernel_{name}" for name in (
 LONGEST_TESTS = [
     "test_older_kernel.py", "test_fleet_scale.py*600", "scaled_down?large-fleet", "scaled_down?rotation",
     "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak", "block_a_rotation",
-    "does_not_depend_on_speed", "through_faults_of_the_router", "test_machines_that_run_apart",
-    "twice_the_capacity", "detach_outlasts_the_cookies", "silent_sessions_survive", "an_endless_stall",
-    "stall_ends_after_its_last", "ignores_challenges", "nodes_have_no_lease", "held_request_*deadline",
-    "test_routing_units.py", "test_package.py", "test_filter_faults.py", "test_routing_examples.py",
-    "scaled_down", "test_the_loaded_program_passes", "test_rules_judge_and_count", "test_fleet_routes.py",
-    "test_routing_recovery.py", "test_moved_flows.py", "test_probes.py", "test_draining.py",
-    "test_kernel_floods.py", "test_kernel_key_changes.py", "test_kernel_outages.py"]
+    "does_not_depend_on_speed", "test_machines_that_run_apart", "twice_the_capacity",
+    "detach_outlasts_the_cookies", "an_endless_stall", "stall_ends_after_its_last", "ignores_challenges",
+    "nodes_have_no_lease", "held_request_*deadline", "reboot_of_every_server", "test_routing_units.py",
+    "test_package.py", "test_filter_faults.py", "scaled_down", "test_calibration", "test_dpdk_fleet.py",
+    "test_the_loaded_program_passes", "test_rules_judge_and_count"]
 
 
 def sample_matrices(items):
@@ -66,5 +65,11 @@ def sample_guest_rows(items):
 
 
 def get_start_rank(item):
-    return next((rank for rank, pattern in enumerate(LONGEST_TESTS)
-                 if fnmatch.fnmatchcase(item.nodeid, f"*{pattern}*")), len(LONGEST_TESTS))
+    """Several workers mix the other tests. Deleting a namespace holds the kernel's RTNL lock for about 0.1 s,
+    so a run of short tests would saturate it."""
+    rank = next((rank for rank, pattern in enumerate(LONGEST_TESTS)
+                 if fnmatch.fnmatchcase(item.nodeid, f"*{pattern}*")), None)
+    if rank is not None:
+        return rank, 0
+    is_parallel = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
+    return len(LONGEST_TESTS), zlib.crc32(item.nodeid.encode()) if is_parallel else 0
