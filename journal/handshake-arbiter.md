@@ -38,10 +38,14 @@ depends on nothing, and a wrong byte is worse than a round trip.
 
 Three namespace servers on veth, on three cores of a busy machine, and 6,000 connections one after another. Two thirds had a remote arbiter. The time from `connect()` to `accept()`,
 as the median of three alternating runs, rose from 31.3 µs (30.8 to 31.7) to 36.2 µs (35.7 to 39.5). That is the CPU time of both servers and the router. A real network adds its round trip,
-which was not measured. The maps grew by 1.5 MiB.
+which was not measured. The maps grew by 1.5 MiB, and halving the queue of openings took back 1.
 
 With a copy of each ACK sent to a second server, 30 clients opened 60 connections before, and 30 after. With 10% loss each way and a rehash every 0.25 s on average, 3 of 18,568
 clients timed out before and 0 of 19,221 after. That is one run each, and neither opened a connection twice, so it does not show the rare natural case.
+
+Through rehashes on 16 servers with 20,000 sessions, the slowest new connection took about 230 ms with or without the arbiter (two runs each). **Under overload the tail is worse, undiagnosed:**
+with 60 servers and 40,000 sessions on the same three cores, it took 2.2 to 3.9 s in two runs against 0.4 to 0.7 s in one, and in an ACK flood 11 to 15 s against 4.4 s. No client
+failed, no session was lost and none opened twice in either. A query's two extra packets meet the same full backlogs, which is my guess; no capture was taken.
 
 ## What else it closed
 

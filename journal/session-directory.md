@@ -86,14 +86,17 @@ The listings add about 1%, so the total of 5.4% is above the goal of 5%. A profi
 buckets would halve that, and the share stayed at 36%. The hash between the prefetches had kept the CPU from overlapping the walks; without it the
 share fell to 20%.
 
+Listing half as often, every 1 to 20 s, took the listings from 1.1% to 0.5%, and a closed session is now noticed up to 40 s late. The total was then 4.2% (4.2 to 4.3).
+The feed thread's 3.7% in that run is the machine's noise, not a gain: its code had not changed.
+
 ## What a model tester found
 
 - **A reused port hung for 63 s after one change of routes** (20 of 20). The new server answered the SYN, forwarded the completion to the tuple's
   claimant, and kept its half-open socket. That drew a challenge ACK for the next SYN, and the client's RST was forwarded too. We had judged the socket harmless.
   A forwarded completion now resets it, and a forwarded RST is also delivered locally.
-- **A second bare ACK within the feed's lag opens a second connection** (1 of 15,241 under 42 rehashes). This is open. Only holding every bare ACK
+- **A second bare ACK within the feed's lag opens a second connection** (1 of 15,241 under 42 rehashes). [An arbiter](handshake-arbiter.md) later closed this and the next. We had thought that only holding every bare ACK
   for the feeds would close it, which adds 120 ms to each handshake. Holding only those that no local SYN preceded would spare a fleet without filters.
-- **A stale feed lets a request be served twice** (20 of 15,517, with daemons killed and links cut). This is open too: waiting for a dead process would fail every
+- **A stale feed lets a request be served twice** (20 of 15,517, with daemons killed and links cut). Waiting for a dead process would fail every
   handshake whose ACK was lost.
 - **A drained server took the clients of reused ports,** because its own claim stood for a held completion. It now asks the set of held completions.
 - **A request that awaited the feeds blocked its client's later segments.** Its drop left the rewritten handshake `kAcknowledged`, so only the request's own

@@ -388,6 +388,7 @@ def test_a_replayed_request_is_served_once_while_a_process_is_down(pair, family,
     assert [len(server.application.peers) for server in pair.servers] == [8, 0]
 
 
+@pytest.mark.slow
 @FAMILIES
 def test_servers_that_cannot_reach_each_other_both_serve_a_replayed_request(pair, family):
     """A limit: the second server cannot tell this from a lost ACK, and must not wait for the first."""
