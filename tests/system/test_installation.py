@@ -87,7 +87,7 @@ def complete_words(prefix, *words):
 def test_completion_offers_subcommands_flags_and_nodes(prefix, tmp_path):
     assert complete_words(prefix, "keys", "r") == ["rotate", "retire"]
     assert complete_words(prefix, "keys", "rotate", "--em") == ["--emergency"]
-    assert complete_words(prefix, "filter", "--offload", "") == ["detach"]
+    assert complete_words(prefix, "filter", "--offload", "") == ["detach", "announce", "withdraw"]
     assert complete_words(prefix, "filter", "--config", "") == []
     assert "lo" in complete_words(prefix, "server", "detach", "--interface", "l")
     inventory_path = tmp_path / "inventory.toml"
