@@ -181,6 +181,23 @@ def test_failed_command_is_retried_and_a_bad_reload_changes_nothing(fleet, route
     watch.wait_for_event("ejected")
 
 
+def test_a_read_of_the_routes_that_hangs_delays_no_change(fleet, clock, tmp_path):
+    """Every read after the first holds a lock until the ejection, or until its timeout."""
+    fleet.commands = {
+        "eject_command": f"cd {tmp_path}; flock --nonblock lock true || touch overlapped; touch ejected",
+        "restore_command": "true",
+        "route_status_command": f"""cd {tmp_path}
+            mkdir first 2>/dev/null && echo filter1 in_path && exit
+            flock lock sh -c 'until test -e ejected; do sleep 0.05; done'
+            echo filter1 ejected"""}
+    fleet.write_inventory()
+    with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
+        wait_until((tmp_path / "lock").exists, "the second read")
+        clock.set_offset(300)
+        watch.wait_for_event("ejected")
+    assert (tmp_path / "overlapped").exists()
+
+
 def test_insertion_without_effect_is_undone(fleet, routed):
     fleet.run_json("remove")
     result, = fleet.run_json("insert", "--route-command", "true", expected_code=1)

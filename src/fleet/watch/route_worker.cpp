@@ -12,12 +12,21 @@ constexpr int64_t kStateReadIntervalMs = 1000;
 constexpr int64_t kRouteRetryIntervalMs = 500;
 constexpr int64_t kIdleIntervalMs = 20;
 
+// Returns the error's message, or an empty string.
+std::string catch_route_error(const std::function<void()>& run_command) try {
+  run_command();
+  return "";
+} catch (const std::exception& exception) {
+  return exception.what();
+}
+
 }  // namespace
 
 RouteWorker::RouteWorker(const Inventory& inventory)
     : routes_(inventory, true),
       filters_(select_filters(inventory.nodes)),
-      thread_(std::bind_front(&RouteWorker::run_loop, this)) {}
+      change_thread_(std::bind_front(&RouteWorker::run_change_loop, this)),
+      read_thread_(std::bind_front(&RouteWorker::run_read_loop, this)) {}
 
 std::vector<RouteEvent> RouteWorker::exchange_decisions(
     const std::function<WatchDecisions(const RouteStates&)>& decide) {
@@ -26,46 +35,57 @@ std::vector<RouteEvent> RouteWorker::exchange_decisions(
   return std::exchange(events_, {});
 }
 
-void RouteWorker::run_loop(const std::stop_token& stop_token) {
-  int64_t next_read_ms = 0;
-  std::string previous_error;
+void RouteWorker::run_change_loop(const std::stop_token& stop_token) {
   for (; !stop_token.stop_requested(); sleep_ms(kIdleIntervalMs)) {
     std::unique_lock lock(mutex_);
     const WatchDecisions decisions = std::exchange(pending_decisions_, {});
+    if (decisions.ejections.empty() && decisions.restorations.empty() && decisions.insertions.empty() &&
+        decisions.removals.empty())
+      continue;
+    ++change_version_;
     lock.unlock();
-    const bool has_changes = !decisions.ejections.empty() || !decisions.restorations.empty() ||
-                             !decisions.insertions.empty() || !decisions.removals.empty();
-    if (!has_changes && get_monotonic_ms() < next_read_ms) continue;
 
     std::vector<RouteEvent> events;
     std::optional<RouteStates> states;
-    std::string error;
-    try {
-      apply_decisions(decisions, events);
-    } catch (const std::exception& exception) {
-      error = exception.what();
-    }
-    try {
-      states = routes_.read_states(filters_);  // a command that failed may still have changed some routes
-    } catch (const std::exception& exception) {
-      if (error.empty()) error = exception.what();
-    }
+    const std::string change_error = catch_route_error([&] { apply_decisions(decisions, events); });
+    // A command that failed may still have changed some routes.
+    const std::string read_error = catch_route_error([&] { states = routes_.read_states(filters_); });
     lock.lock();
+    ++change_version_;
     for (const RouteEvent& event : events) {
       const bool is_out =
           event.kind == RouteEvent::Kind::kEjected || event.kind == RouteEvent::Kind::kRemoved;
       states_[event.filter_name] = is_out ? RouteState::kEjected : RouteState::kInPath;
     }
-    has_failed_ = !error.empty();
     if (states) states_ = std::move(*states);
-    if (has_changes) pending_decisions_ = {};  // they were made before these changes
-    if (std::exchange(previous_error, error) != error && !error.empty())
-      events.push_back({RouteEvent::Kind::kFailed, "", error});
+    pending_decisions_ = {};  // they were made before these changes
     std::ranges::move(events, std::back_inserter(events_));
+    record_result(change_error.empty() ? read_error : change_error);
     lock.unlock();
-    if (has_changes && !error.empty()) sleep_ms(kRouteRetryIntervalMs);
-    next_read_ms = get_monotonic_ms() + kStateReadIntervalMs;
+    if (has_failed_) sleep_ms(kRouteRetryIntervalMs);
   }
+}
+
+void RouteWorker::run_read_loop(const std::stop_token& stop_token) {
+  for (; !stop_token.stop_requested(); sleep_ms(kIdleIntervalMs)) {
+    std::unique_lock lock(mutex_);
+    const uint64_t version = change_version_;
+    if (version % 2 != 0 || get_monotonic_ms() < next_read_ms_) continue;
+    lock.unlock();
+    std::optional<RouteStates> states;
+    const std::string error = catch_route_error([&] { states = routes_.read_states(filters_); });
+    lock.lock();
+    if (version != change_version_) continue;
+    if (states) states_ = std::move(*states);
+    record_result(error);
+  }
+}
+
+void RouteWorker::record_result(const std::string& error) {
+  has_failed_ = !error.empty();
+  if (std::exchange(error_, error) != error && has_failed_)
+    events_.push_back({RouteEvent::Kind::kFailed, "", error});
+  next_read_ms_ = get_monotonic_ms() + kStateReadIntervalMs;
 }
 
 std::vector<InventoryNode> RouteWorker::find_filters(std::span<const RouteEvent> changes) const {

@@ -1,5 +1,5 @@
-// Carries out the decisions of `syntick watch` and reads the routes' states on a thread, so that a slow
-// command delays no poll.
+// Carries out the decisions of `syntick watch` and reads the routes' states, each on a thread, so that a slow
+// command delays no poll, and a slow read no change.
 #pragma once
 
 #include <atomic>
@@ -31,7 +31,10 @@ class RouteWorker {
   bool has_last_command_failed() const { return has_failed_; }
 
  private:
-  void run_loop(const std::stop_token& stop_token);
+  void run_change_loop(const std::stop_token& stop_token);
+  void run_read_loop(const std::stop_token& stop_token);
+  // Needs `mutex_`. `error` is empty after a success.
+  void record_result(const std::string& error);
   void apply_decisions(const WatchDecisions& decisions, std::vector<RouteEvent>& events) const;
   std::vector<InventoryNode> find_filters(std::span<const RouteEvent> changes) const;
 
@@ -42,7 +45,11 @@ class RouteWorker {
   RouteStates states_;
   WatchDecisions pending_decisions_;
   std::vector<RouteEvent> events_;
-  std::jthread thread_;
+  std::string error_;
+  uint64_t change_version_ = 0;  // odd during a change, which outdates a read that overlaps it
+  int64_t next_read_ms_ = 0;
+  std::jthread change_thread_;
+  std::jthread read_thread_;
 };
 
 }  // namespace syntick
