@@ -16,6 +16,7 @@ IPV6_FRACTION = 0.1
 MSS_MIX = [[1460, 3], [1452, 1], [1440, 1], [1412, 1], [1400, 1], [1380, 1], [1360, 1]]
 RING_SIZE = 2048  # the filter's default
 WARM_UP_S = 0.2
+MAX_WARM_UP_COUNT = 100
 SESSION_LEAD_S = 0.01  # the sessions start first, and end a worker's sleep
 SEEDS = itertools.count(1)
 
@@ -91,7 +92,8 @@ def start_link(binary_directory: pathlib.Path, placement: Placement, is_reflecto
         link.read_line()
         port = (f"net_memif0,role=client,socket={socket},socket-abstract=no,mac=02:00:00:00:00:01,"
                 f"rsize={ring_size.bit_length() - 1},zero-copy=yes")
-        command: list[object] = [binary_directory / "bench-dpdk-reflector", port, placement.worker_cpus[0]]
+        command: list[object] = [binary_directory / "bench-dpdk-reflector", port, placement.worker_cpus[0],
+                                 ring_size]
         if not is_reflector:
             command = [binary_directory / "syntick-dpdk", "filter", "--keyring", keyring, "--dpdk-port", port,
                        *(f"--service={service}" for service in SERVICES), "--admin-listen=127.0.0.1:0",
@@ -100,6 +102,6 @@ def start_link(binary_directory: pathlib.Path, placement: Placement, is_reflecto
                        f"--steering={str(is_steered).lower()}"]
         stack.enter_context(start_process(*command, log_path=log_path))
         link.read_line()
-        while not link.run_trial(WARM_UP_S)["offered"]:
-            pass
+        if not any(link.run_trial(WARM_UP_S)["offered"] for _ in range(MAX_WARM_UP_COUNT)):
+            sys.exit("bench/dpdk: the responder offers no receive buffers")
         yield link

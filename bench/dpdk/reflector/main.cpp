@@ -12,9 +12,10 @@ namespace {
 
 constexpr int64_t kMaxDurationNs = 3600 * kNanosecondsPerSecond;
 
-void run_reflector(const std::string& device, int cpu) {
+void run_reflector(const std::string& device, int cpu, uint16_t ring_size) {
   const EalConfig eal{.device = {device}};
   const PortConfig config{.layout = {.is_steered = false},
+                          .ring_size = ring_size,
                           .held_frame_count = DpdkWorker::kMaxHeldFrameCount};
   initialize_eal(eal, config.get_memory_size());
   const DpdkPort port(eal.device.get_name(), config);
@@ -45,8 +46,8 @@ void run_reflector(const std::string& device, int cpu) {
 }  // namespace syntick::bench
 
 int main(int argument_count, char** arguments) try {
-  if (argument_count != 3) throw std::runtime_error("usage: bench-dpdk-reflector DEVICE CPU");
-  syntick::bench::run_reflector(arguments[1], std::stoi(arguments[2]));
+  if (argument_count != 4) throw std::runtime_error("usage: bench-dpdk-reflector DEVICE CPU RING_SIZE");
+  syntick::bench::run_reflector(arguments[1], std::stoi(arguments[2]), std::stoi(arguments[3]));
 } catch (const std::exception& error) {
   fmt::print(stderr, "bench-dpdk-reflector: {}\n", error.what());
   return 1;

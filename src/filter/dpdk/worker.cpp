@@ -10,6 +10,9 @@
 namespace syntick {
 namespace {
 
+// Each pass over a batch prefetches a part of the next one, because a burst of prefetches stalls the loads.
+constexpr size_t kPrefetchInterval = 4;
+
 // The offset of the IP header, or 0 if the frame is not an IP packet for `mac_address`. Has no branch on the
 // address family, which an attacker would vary.
 SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, MacAddress mac_address) {
@@ -117,6 +120,7 @@ void DpdkWorker::sort_frames(Batch& batch) {
     rte_mbuf* frame = frames[frame_index];
     const uint8_t* data = get_frame_data(frame);
     const uint32_t size = frame->data_len;
+    if (frame_index % kPrefetchInterval == 0) prefetch_queue_.prefetch_frames(1);
     const uint32_t ip_offset = find_own_packet(data, size, mac_address);
     if (ip_offset == 0) [[unlikely]] {
       pass_to_host(frame, batch.role);
@@ -162,6 +166,7 @@ void DpdkWorker::filter_packets(Batch& batch, const LiveKeys& keys) {
     const auto ip_offset = static_cast<uint32_t>(packets[index].data - data);
     frame->pkt_len = frame->data_len = ip_offset + result.reply_sizes[index];
     address_to_sender(data);
+    if (index % kPrefetchInterval == 0) prefetch_queue_.prefetch_frames(1);
     std::memcpy(data + ip_offset, result.replies[index], kCopySize);
     *output_end++ = frame;
   });

@@ -80,7 +80,7 @@ class Pipeline {
 
   SYNTICK_INLINE void prefetch_packets() {
     if (job_.prefetch_queue == nullptr) return packet_prefetcher_.prefetch_step();
-    job_.prefetch_queue->prefetch_frames(kChunkSize / 10);
+    job_.prefetch_queue->prefetch_frames(kChunkSize / 16);
   }
 
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {
