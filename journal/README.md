@@ -67,6 +67,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [Answering SYNs on vector lanes](lanes.md)
 - [Looking up 256 services](service-set.md)
 - [A cheaper lookup of repeated SYNs](known-syn-tags.md)
+- [The DPDK filter's speed](dpdk-speed.md)
 - [Load shedding](load-shedding.md)
 - [Proven sources](proven-sources.md)
 - [Reading database exports as proven sources](proven-source-exports.md)

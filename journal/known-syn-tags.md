@@ -19,7 +19,7 @@ In user space: `bench-core`'s variant `filter`, in memory, with an empty table. 
 | No lookup | 18.4 (14.1 to 20.5) | 19.8 (14.1 to 25.5) |
 
 **Wrong guess:** that the cache miss was the whole cost. User space already prefetched, and half of what remained with tags was the scalar hash, which was a call that passed the address
-through the stack. The lookup still costs about two thirds of what the whole vector pipeline does. Hashing on lanes is the next step, and was not tried.
+through the stack. The lookup still costs about two thirds of what the whole vector pipeline does. [Hashing on lanes](dpdk-speed.md) later removed half of that.
 
 For XDP there are only a prototype's figures, in ns for each IPv4 SYN above a reflector, by `BPF_PROG_TEST_RUN` on a busy Xeon guest. The final code was not timed there.
 
