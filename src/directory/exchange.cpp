@@ -96,6 +96,8 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
     table_.store_claims(kSelf, changes, now_ms);
     if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
   }
+  // In the next interval, by when every server has read the peer's claim.
+  for (const Claim& claim : table_.take_ties()) sessions_.settle_tie(claim);
   subscriber_.maintain_peers(now_ms);
   table_.sweep_part(kSweepPartCount, now_ms);
   store_routes();

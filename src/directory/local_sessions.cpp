@@ -35,6 +35,14 @@ void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t st
                 [&](const Claim& claim) { return start_ms - claim.open_time_ms > retention_ms; });
 }
 
+void LocalSessions::settle_tie(const Claim& peer_claim) {
+  // A converted time is late, if anything. With this margin for rounding, two servers never both repeat.
+  constexpr int64_t kMinLeadMs = 1;
+  const auto position = sessions_.find(peer_claim.flow);
+  if (position != sessions_.end() && position->second.open_time_ms - peer_claim.open_time_ms > kMinLeadMs)
+    changes_.push_back({peer_claim.flow, false, position->second.open_time_ms});
+}
+
 std::vector<Claim> LocalSessions::list_claims() const {
   std::vector<Claim> claims;
   claims.reserve(closed_sessions_.size() + sessions_.size());

@@ -22,6 +22,9 @@ class LocalSessions {
   // completion here, closes the missing ones, and forgets the closed ones that are `retention_ms` old.
   void apply_listing(std::span<const Claim> connections, int64_t start_ms, int64_t retention_ms);
 
+  // Repeats this server's claim on the flow if it is the newer. Tables keep only seconds, and then the last.
+  void settle_tie(const Claim& peer_claim);
+
   // The closed ones come first, because their tuples may be open again.
   std::vector<Claim> list_claims() const;
   // Since the last call.

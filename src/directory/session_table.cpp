@@ -139,6 +139,7 @@ bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerp
     const int64_t excess_age_s = get_age_s(entry, now_ms) - get_age_s(old_entry, now_ms);
     if (excess_age_s > 0 || (claim.is_closed && (excess_age_s == 0 || is_expired(entry, now_ms))))
       return true;
+    if (excess_age_s == 0 && get_owner(old_entry) == kSelf) ties_.push_back(claim);
   }
   write_entry(*slot, is_expired(entry, now_ms) ? 0 : entry);
   return true;

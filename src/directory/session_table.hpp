@@ -4,6 +4,8 @@
 #include <array>
 #include <bitset>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "directory/claim.hpp"
 #include "directory/table.hpp"
@@ -19,8 +21,11 @@ class SessionTable {
   // For how long after its opening a closed session stays, so that a replay reaches the server that knows it.
   void set_retention_ms(int64_t retention_ms) { retention_s_ = retention_ms / 1000 + 1; }
 
-  // Of two owners' claims on a flow, the newer stays. Returns false if the table had no room for one.
+  // Of two owners' claims on a flow, the newer stays, or within a second the last. Returns false if the table
+  // had no room for one.
   bool store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms);
+  // The peers' claims that have replaced this server's of the same second, since the last call.
+  std::vector<Claim> take_ties() { return std::exchange(ties_, {}); }
   Owner find_owner(const Flow& flow) const;
 
   // A snapshot replaces an owner's entries in three steps: request_snapshot(), store_claims() once
@@ -59,6 +64,7 @@ class SessionTable {
   Counts counts_[kOwnerCount];
   std::bitset<kOwnerCount> to_mark_, to_close_, to_remove_;
   size_t sweep_index_ = 0;
+  std::vector<Claim> ties_;
 };
 
 // The open sessions that depend on forwarding, by owner. Any thread or process may call it.

@@ -764,6 +764,22 @@ def test_a_drained_server_takes_no_client_on_a_tuple_that_it_has_claimed(pair, s
     assert [len(server.application.peers) for server in pair.servers] == [1, 1]
 
 
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_server_without_a_listener_hands_off_a_client_on_a_tuple_in_time_wait(pair, service):
+    pair.start_daemons()
+    stopped, peer = pair.servers
+    stopped.replace_listener()
+    stopped.application = Application(stopped.listener, "close")
+    with pair.connect(service, 20_000) as session:
+        assert session.recv(1) == b""
+    wait_until(lambda: pair.clients.run_command("ss", "-Htn", "state", "connected") == "", "the close")
+    pair.wait_for_entries(peer, stopped, 1)
+    close_listener(stopped.listener)
+    wait_until(lambda: stopped.get_peer(peer)["is_accepting"], "an accepting peer")
+    pair.set_next_hops(peer)
+    check_sessions([pair.connect(service, 20_000)])
+
+
 def test_a_reload_adds_a_peer(pair):
     owner, forwarder = pair.servers
     owner.start_daemon()

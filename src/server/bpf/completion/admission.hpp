@@ -117,6 +117,7 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
       return kMustRefuse;
     Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
     if (socket->state == BPF_TCP_NEW_SYN_RECV) capacity = find_listener_capacity(get_socket_address(socket));
+    if (socket->state == BPF_TCP_TIME_WAIT && has_lost_listener(packet)) capacity = Capacity::kNone;
     // Even on a tuple that this server has claimed, unless it is holding this completion.
     if (is_draining() && !test_deferral_record(false)) capacity = Capacity::kNone;
     if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;

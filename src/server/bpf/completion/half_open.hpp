@@ -89,6 +89,18 @@ SYNTICK_BPF_FUNCTION Capacity find_listener_capacity(uint64_t socket_address) {
                                                                          : Capacity::kAvailable;
 }
 
+// For a tuple in TIME_WAIT, whose socket hides from a lookup that its listener is gone. False without `peer`.
+SYNTICK_BPF_FUNCTION int has_lost_listener(__sk_buff* packet) {
+  Scratch* scratch = find_scratch_for_peers();
+  if (scratch == nullptr) return false;
+  Flow& flow = scratch->output.flow = find_local_flow(packet, *scratch);
+  flow.source_port = 0;
+  bpf_sock* listener = find_socket(packet, flow);
+  if (listener == nullptr) return true;
+  release_socket(listener);
+  return false;
+}
+
 // For a packet that is to go to a peer. A half-open socket that stayed here would keep the tuple's next
 // client out for a minute, so it gets a copy of an RST, and an RST instead of its completion.
 SYNTICK_BPF_FUNCTION Verdict release_half_open_socket(__sk_buff* packet) {
