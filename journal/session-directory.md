@@ -115,6 +115,16 @@ It answered the next SYN with an ACK that conntrack called invalid and left untr
 
 The container now gets the RST too: 0 of 15,988 took over 20 ms. That RST closes the conntrack entry, which the session's next segment still fits, so such an entry no longer skips the directory.
 
+## Crossed claims
+
+A model tester reused a port across a rehash, before the first claim had arrived. Entries keep seconds and a tie went to the last writer, so each server named the other, and 10 of 12 later
+connections on such tuples hung. The entry has no bits for finer times. But the server that loses a tie has both times in milliseconds, so it now repeats its claim if that is the newer.
+
+In the same script, 0 of 41 later connections on such tuples then failed, and 0 of 32 sessions that moved after a restart. Without a restart, 2 of 11 still hung. My guess is that a peer's time
+is converted up to 20 ms late, the interval of polling, which hides a smaller lead. Letting both servers repeat within that margin would flap until one socket closes, and was not tried.
+
+The same tester found that a socket in TIME_WAIT hid a closed listener, so 22 of 22 clients on such tuples were reset instead of handed off. A second lookup, without the client's port, finds out.
+
 ## A server that validates no cookie
 
 Without a keyring or with a wrong clock, a server resets a filter's clients, and cannot hand them off either. It should leave the path, but never the whole fleet at once.
