@@ -26,7 +26,7 @@ TEST(Arbiters, ServersAgreeWhateverTheirOrder) {
 TEST(Arbiters, ANewServerTakesItsShareAndMovesNoOtherSlot) {
   const std::vector<ServerId> before = list_arbiter_ids({7, 900, 31});
   const std::vector<ServerId> after = list_arbiter_ids({7, 900, 31, 5});
-  EXPECT_NEAR(std::ranges::count(after, 5), kArbiterSlotCount / 4, kArbiterSlotCount / 16);
+  EXPECT_NEAR(std::ranges::count(after, 5), kArbiterSlotCount / 4.0, kArbiterSlotCount / 16.0);
   for (size_t index = 0; index < after.size(); ++index)
     EXPECT_TRUE(after[index] == before[index] || after[index] == 5) << index;
 }

@@ -90,7 +90,7 @@ void ReceiveTask::forward_frame(FrameKind kind, std::span<const uint8_t> frame) 
     next_passed_time_s_ = std::max(next_passed_time_s_, time_s_ - kMaxPassedBurstS) + passed_interval_s_;
   }
   output_.push_frame([&](FrameQueue::Frame& copy) {
-    copy.filter_index = filter_index_;
+    copy.filter_index = static_cast<uint16_t>(filter_index_);
     copy.size = static_cast<uint16_t>(std::min(frame.size(), copy.bytes.size()));
     std::copy_n(frame.begin(), copy.size, copy.bytes.begin());
   });

@@ -62,7 +62,7 @@ class alignas(64) ReceiveTask {
   double passed_interval_s_;
   double next_passed_time_s_ = 0;
   double time_s_ = 0;
-  uint16_t filter_index_ = 0;  // of the ring that is being read
+  size_t filter_index_ = 0;  // of the ring that is being read
   MemifReceiver::FrameHandler frame_handler_;
   FrameQueue output_;
   Counter undelivered_;
