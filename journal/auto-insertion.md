@@ -26,6 +26,22 @@ are a flood, and so is one above 20,000/s. The nodes' reports cover the other ki
 In the trial's heaviest run, 178 of 245 lines of `watch` said that the servers had stopped or resumed replying. A rule that needs their counts fails exactly then.
 So the timeouts of most servers count as a flood too, and a filter's fitness is remembered for 10 s. Refused connections do not count: that is a stopped daemon.
 
+## Measurements
+
+From the generator's start until the filter had counted 20 SYNs. The namespace lab with BIRD, two servers without `peer`, one XDP filter on veth, 200 players/s, and the example's commands
+with `nsenter` in place of ssh. Three vCPUs of a machine with a load average of 20 to 60, Linux 7.3, five floods at each rate.
+
+| Flood | `restore_command` started, s | The filter received the flood, s |
+|---|---|---|
+| 5,000 SYN/s | 0.51 (0.37 to 0.62) | 0.55 (0.41 to 1.28) |
+| 50,000 SYN/s | 0.22 (0.12 to 0.34) | 0.35 (0.16 to 0.51) |
+
+In the one run over 1 s, the command took 0.66 s instead of the usual 0.03 s, probably waiting for the machine's RTNL lock. Two earlier series were slower:
+
+- At a load average of 130, insertions took 0.6 to 3.5 s, and `route_status_command` once timed out. One thread ran both the reads and the changes, so an insertion could wait 5 s for a read. Each now has its own.
+- With the same seed for every flood, the later ones at 5,000 SYN/s took 1.1 to 1.3 s. Their tuples still had half-open sockets, and `/status` counts such SYNs among a connection's packets,
+  so only the nodes' slower detection saw them. That remains so. The fix would be a current count of all SYNs in `/status`.
+
 ## Safety in advance
 
 `insert` takes about 1 s to [prove](flow-proof.md) that no flow moves, and more under a flood. So `watch` repeats the proof every 15 s while a filter is out, and trusts it for 60 s.
