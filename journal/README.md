@@ -57,7 +57,8 @@ release 0.3.0 were later deleted with their mechanism.
 
 - [Sessions that survive any router](session-directory.md)
 - [Draining and announcing from the daemon](drain-and-announcement.md)
-- [Routes that never end a session](routing.md)
+- [A router with only BGP, BFD and plain ECMP](plain-ecmp.md)
+- [Routes that never end a session](routing.md), superseded by [plain-ecmp](plain-ecmp.md)
 - [The tunnel between servers](forwarding-tunnel.md)
 - [One arbiter for each handshake](handshake-arbiter.md)
 - [Moving flows in `lab/run`](lab-moved-flows.md)

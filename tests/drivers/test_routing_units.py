@@ -39,8 +39,10 @@ def install_server(root):
             f'service = {json.dumps(SERVICES)}\ninterface = "eth0"\nannounce_table = 100\n',
         "etc/systemd/network/eth0.network": "[Match]\nName=eth0\n[Network]\nGateway=198.18.1.254\n"
         "Gateway=2001:db8:1::fe\n" + "".join(f"Address={prefix}\n" for prefix in ADDRESS_PREFIXES),
-        "etc/systemd/network/lo.network": "[Match]\nName=lo\n[Network]\nKeepConfiguration=static\n"
-        f"Address={SERVICE_ADDRESSES[0]}/32\nAddress={SERVICE_ADDRESSES[1]}/128\n",
+        "etc/systemd/network/service.netdev": "[NetDev]\nName=service\nKind=dummy\n",
+        "etc/systemd/network/service.network": "[Match]\nName=service\n" + "".join(
+            f"[Address]\nAddress={address}/{length}\nAddPrefixRoute=no\n"
+            for address, length in zip(SERVICE_ADDRESSES, (32, 128))),
         "etc/systemd/system/application.service":
             f"[Service]\nExecStart=python3 /usr/local/sbin/echo_server.py {SERVICE_PORT}\n"
             "[Install]\nWantedBy=multi-user.target\n"}

@@ -3,17 +3,21 @@
 import contextlib
 import json
 import signal
+import socket
 import subprocess
 import time
 
 import pytest
+from scapy.layers.inet import IP
+from scapy.layers.inet6 import IPv6
 
 from harness.clock import FakeClock
 from harness.launcher import Launcher
 from linux.fleet import write_bird_files
 from linux.router import start_bird
-from support.kernel_host import SERVICE_PORT, SERVICES, Application, check_echo, close_listener
-from support.linux_clients import ClientStream
+from support.kernel_host import (SERVICE_PORT, SERVICES, Application, check_echo, close_listener,
+                                 receive_exactly)
+from support.linux_clients import SAVE_SYN, ClientStream
 from support.peer_fleet import SERVICE_ADDRESSES, PeerFleet, check_sessions
 from support.processes import SYNTICK, run_syntick
 from support.waiting import TIMEOUT_S, wait_until
@@ -21,6 +25,7 @@ from support.waiting import TIMEOUT_S, wait_until
 pytestmark = pytest.mark.root
 
 TABLE = 100
+TCP_SAVED_SYN = 28
 KEYRING_TIMEOUT_S = 30
 LISTENER_TIMEOUT_S = 15
 ROUTER_CONFIGURATION = """
@@ -121,6 +126,34 @@ def test_without_peers_a_drain_refuses_clients_and_keeps_the_route_for_its_sessi
     lone_fleet.open_sessions(2)
     wait_until_announced(server)
     assert server.run_syntick("server", "resume").stdout == "not draining\n"
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_late_copy_of_a_syn_ends_no_session_of_a_draining_server(lone_fleet, service):
+    [server] = lone_fleet.servers
+    server.namespace.run_command("nft", """table inet host { chain input { type filter hook input priority 0;
+        ct state established accept; iifname eth0 tcp flags != syn drop; }; }""")
+    server.replace_listener()
+    server.listener.setsockopt(*SAVE_SYN)
+    server.start_daemon()
+    wait_until(server.is_ready, "a ready server")
+    client = lone_fleet.connect(service)
+    client.send(b"x")
+    while (accepted := server.listener.accept())[1][1] != client.getsockname()[1]:
+        accepted[0].close()
+    connection = lone_fleet.enter_context(accepted[0])
+    connection.settimeout(TIMEOUT_S)
+    start_drain(lone_fleet, server)
+    syn = (IPv6 if client.family == socket.AF_INET6 else IP)(
+        connection.getsockopt(socket.IPPROTO_TCP, TCP_SAVED_SYN, 256))
+    del syn["TCP"].chksum  # a veth leaves it unfinished
+    with lone_fleet.clients.create_socket(client.family, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender:
+        sender.sendto(bytes(syn), (syn.dst, 0))
+    check_refused(lone_fleet)  # after the copy
+    assert " CLOSE " not in server.namespace.run_command(
+        "conntrack", "--dump", "--proto", "tcp", "--sport", client.getsockname()[1])
+    client.send(b"y")
+    assert receive_exactly(connection, 2) == b"xy"
 
 
 def test_resume_ends_a_waiting_drain_with_an_error(lone_fleet):

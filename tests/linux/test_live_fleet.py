@@ -63,6 +63,20 @@ class LiveBed(ExampleBed):
         server.keyring_path.symlink_to(self.fleet.keyring_path)
         return server
 
+    def cut_power(self, index):
+        server = self.servers[index]
+        self.network.router.run_ip(f"link set port{index + 1} nomaster")
+        for process in (server.bird, server.daemon, server.application):
+            self.launcher.kill_process(process)
+        self.launcher.close_descriptor_store(server.name)
+        server.directory.rename(server.directory.with_suffix(".old"))
+
+    def boot_server(self, index):
+        host = self.network.replace_server(index + 1)
+        self.servers[index] = self.start_server(self.servers[index].name, host, self.network.servers)
+        self.router.wait_for_server_count(len(self.servers))
+        self.wait_until_ready(*self.servers)
+
     def check_shares(self, servers):
         """Each of `servers` gets at least a quarter of its share of the new clients, in both families."""
         for service in SERVICES:
@@ -146,15 +160,9 @@ def test_reboot_of_every_server_and_doubling_behind_a_filter(bed):
         bed.check_moved_sessions()
         bed.close_sessions(server)
         bed.launcher.wait_for_exit(drain)
-        for process in (server.bird, server.daemon, server.application):
-            bed.launcher.kill_process(process)
-        bed.launcher.close_descriptor_store(server.name)
-        host = bed.network.replace_server(index + 1)
+        bed.cut_power(index)
         clients.wait_for_new_clients()
-        server.directory.rename(server.directory.with_suffix(".old"))
-        bed.servers[index] = bed.start_server(server.name, host, bed.network.servers)
-        bed.router.wait_for_server_count(3)
-        bed.wait_until_ready(*bed.servers)
+        bed.boot_server(index)
         bed.check_sessions()
 
     bed.start_fleet()
@@ -177,3 +185,21 @@ def test_reboot_of_every_server_and_doubling_behind_a_filter(bed):
         bed.check_shares(bed.servers)
         bed.check_moved_sessions()
         clients.wait_for_new_clients()
+
+
+@pytest.mark.parametrize("bed", ["bird"], indirect=True)
+def test_a_crash_and_reboot_ends_only_that_servers_sessions(bed):
+    bed.start_fleet()
+    bed.fleet.insert_filter()
+    bed.open_sessions()
+    lost_sessions = bed.sessions.pop("server1")
+    bed.cut_power(0)
+    bed.router.wait_for_server_count(2)
+    with ClientStream(bed.run_client, CLIENT_RATE) as clients:
+        bed.check_sessions()
+        bed.boot_server(0)
+        clients.wait_for_new_clients()
+    bed.check_sessions()
+    for client in lost_sessions[:2]:
+        with pytest.raises(ConnectionResetError):
+            request_name(client)
