@@ -105,9 +105,6 @@ class LinuxNode(Node):
             self.host.run_command("tc", "qdisc", "replace", "dev", NODE_INTERFACE, "root", "mq")
             set_transmit_cpus(self.host, NODE_INTERFACE, cpus)
 
-    def list_packet_processes(self) -> list[Process]:
-        return [self.gateway, *self._applications]
-
     async def set_draining(self, is_draining: bool) -> None:
         """`drain` exits with 1 while sessions remain, and the drain goes on. The judge checks the effect."""
         arguments = ["drain", "--timeout=0"] if is_draining else ["resume"]

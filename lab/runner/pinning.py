@@ -103,10 +103,8 @@ def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkC
             with contextlib.suppress(ProcessLookupError):
                 if len(os.sched_getaffinity(thread_id)) > 1:
                     os.sched_setaffinity(thread_id, forwarding_cpus if is_forwarding else host_cpus)
-    for node, cpu in zip(nodes, itertools.cycle(host_cpus)):
-        thread_ids = [item for process in node.list_packet_processes() for item in _list_threads(process)]
-        for thread_id in thread_ids + node.receive_thread_ids:
-            os.sched_setaffinity(thread_id, [cpu])
+    for thread_id in (item for node in nodes for item in node.receive_thread_ids):
+        os.sched_setaffinity(thread_id, host_cpus)
 
 
 class CorePinner:

@@ -104,12 +104,13 @@ void TunnelWriter::end_datagram(uint32_t index) {
   destinations_[index].large_packets.end_datagram();
 }
 
-void TunnelWriter::flush_packets() {
-  for (const uint32_t index : queued_indexes_) {
+void TunnelWriter::flush_packets(uint32_t group_index, uint32_t group_count) {
+  std::erase_if(queued_indexes_, [&](uint32_t index) {
+    if (index % group_count != group_index) return false;
     add_all_messages(destinations_[index]);
     destinations_[index].is_queued = false;
-  }
-  queued_indexes_.clear();
+    return true;
+  });
   send_messages();
 }
 

@@ -51,7 +51,8 @@ class TunnelWriter {
 
   // Makes the next packet for this destination start a new datagram.
   void end_datagram(uint32_t index);
-  void flush_packets();
+  // Of the destinations whose index is `group_index` modulo `group_count`.
+  void flush_packets(uint32_t group_index = 0, uint32_t group_count = 1);
 
   bool has_queued_packets() const { return !queued_indexes_.empty(); }
   bool has_queued_packets(uint32_t index) const { return destinations_[index].is_queued; }

@@ -72,7 +72,10 @@ EXTRA_OVERRIDES = {
     # violation of 99%, the restarted server needs over 200 sessions.
     "no-filter": ["sessions.count=3_600_000"],
     # A ring then holds 0.8 s of the flood, so that no stall of a shared core drops a frame.
-    "one-filter": ['lab.nodes="simulated"', "flood.0.rate_pps=5e6", "pass.min_handshakes_in_flight=1"],
+    "one-filter": [
+        'lab.nodes="simulated"', "lab.ring_size=16384", "flood.0.rate_pps=5e6",
+        "pass.min_handshakes_in_flight=1",
+    ],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
         # The share depends on the CPU's speed. A filter that answered only the players would reach 0.002.

@@ -1,5 +1,6 @@
 #include "memif_gateway/memif_gateway.hpp"
 
+#include <emmintrin.h>
 #include <fmt/core.h>
 #include <pthread.h>
 #include <sched.h>
@@ -16,6 +17,18 @@ namespace {
 
 // A task handles at most about 1,000 frames in one call.
 constexpr int64_t kMinStallNs = 200'000;
+// Polling more often takes the rings' indexes from the filter's cache, and cycles from a sibling thread.
+constexpr int64_t kMinRoundNs = 25'000;
+constexpr uint32_t kFullBatchSize = 256;  // of MemifFlood and MemifReceiver
+constexpr int kPausesPerClockRead = 16;
+
+// Returns the time.
+int64_t pause_until(int64_t deadline_ns, int64_t now_ns) {
+  for (; now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
+    for (int count = 0; count < kPausesPerClockRead; ++count) _mm_pause();
+  }
+  return now_ns;
+}
 
 void pin_thread(std::jthread& thread, int cpu) {
   cpu_set_t cpus;
@@ -69,7 +82,9 @@ void MemifGateway::run_ring_worker(const std::stop_token& stop_token, uint32_t w
   IdlePolicy idle_policy;
   int64_t now_ns = get_monotonic_ns();
   while (!stop_token.stop_requested()) {
+    const int64_t round_start_ns = now_ns;
     uint32_t frame_count = 0;
+    bool has_backlog = false;
     for (size_t task = first_task; task < end_task; ++task) {
       const bool is_sending = task % 2 == 0;
       const double time_s = get_time_s(now_ns);
@@ -82,11 +97,14 @@ void MemifGateway::run_ring_worker(const std::stop_token& stop_token, uint32_t w
         (is_sending ? times.send_ns : times.receive_ns).add(now_ns - start_ns);
       }
       frame_count += count;
+      has_backlog |= count >= kFullBatchSize;
     }
     idle_policy.count_frames(frame_count);
     if (const int64_t sleep_ns = frame_count == 0 ? idle_policy.get_sleep_ns(now_ns) : 0; sleep_ns != 0) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(sleep_ns));
       now_ns = get_monotonic_ns();
+    } else if (!has_backlog) {
+      now_ns = pause_until(round_start_ns + kMinRoundNs, now_ns);
     }
   }
 }

@@ -61,9 +61,9 @@ void RouterWorker::set_routes(const Routes& routes) {
   }
   filter_groups_ = PacketGroups(filter_outputs_.size());
   client_groups_ = PacketGroups(routes.clients.size());
-  const uint32_t round_us = std::max(options_.round_interval_us, options_.server_round_interval_us);
   server_flush_timer_.set_fleet_size(routes.servers.size(), mailboxes_.size(),
-                                     std::chrono::microseconds(round_us));
+                                     std::chrono::microseconds(options_.round_interval_us),
+                                     std::chrono::microseconds(options_.server_round_interval_us));
   partitioned_servers_.clear();
   for (const NextHop& server : routes.servers) {
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);
@@ -143,7 +143,8 @@ void RouterWorker::flush_packets(Clock::time_point round_start) {
   for (Outbox& outbox : outboxes_) outbox.post_packets();
   edge_.writer.flush_packets();
   if (server_side_.writer.has_queued_packets() && round_start >= server_flush_timer_.get_deadline()) {
-    server_side_.writer.flush_packets();
+    server_side_.writer.flush_packets(server_flush_timer_.get_group_index(),
+                                      server_flush_timer_.get_group_count());
     server_flush_timer_.record_flush(round_start, counters_.to_servers.get());
   }
   update_send_counters();
