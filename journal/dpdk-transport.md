@@ -54,6 +54,18 @@ keeps answering at its capacity, says so in `/status`, and stays in the path by 
 - **A worker serves the control queue,** not the TAP's thread. Otherwise BFD would keep announcing a filter whose workers have stopped. A stall of another worker than
   the first is still left to the probes and the watchdog.
 
+### BFD at five times the capacity
+
+The product with one worker on memif, on a busy Xeon VM, and BIRD at both ends with the example's timers. A throwaway router flooded the SYN ring and joined BFD to a TAP
+device. It either sent those frames on the control queue, or dropped BFD's frames in the same proportion as the flood's. Three runs of 10 s each:
+
+| Queues | Capacity, M/s | Offered | Answered | BFD's frames lost on the way in | BFD failures |
+|---|---|---|---|---|---|
+| Steered | 10.0 | 50 | 10.3 (9.7 to 10.9) | 0 of 3,640 | 0 |
+| One | 8.8 | 44 | 9.7 (9.2 to 10.0) | 77% | 0 |
+
+The capacity is one run of 2 s. `bench/run dpdk` measures the sessions' loss.
+
 ## The host's frames
 
 The prototype used `net_tap`. The product reads and writes a plain TAP descriptor, in 60 lines: the thread can sleep on it, no plugin is needed, and the device can be
