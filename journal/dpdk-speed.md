@@ -14,6 +14,9 @@ on a Xeon. Its generator took as many cores as the filter, which the main job ca
 
 These are `bench/run dpdk` at 68798ef8, with 11 and 13 rounds. The prototype's Xeon was never idle, so its figures were not repeated. The port of the prototype answered 8.0 M on the busy one.
 
+An earlier run on the EPYC, at 23f8796e and with slower vCPUs, gave 27, 46, 66 and 81 M with 4, 8, 12 and 16 workers, each beside one generator core. So a worker's rate
+falls from 6.8 to 5.0 M as the guest fills. Beside the main job's 60 hosts, with rings of 16,384, it was 3.6 to 4.6 M.
+
 ## Where the time goes
 
 A saturated worker on the Xeon, by `perf` with a timer, since the guest has no hardware counters. Cycles assume the prototype's 2.95 GHz.
