@@ -89,10 +89,11 @@ class MachineRun:
 
     async def _run_scenario(self, master: MasterKeyring, resources: contextlib.ExitStack) -> None:
         record, supervisor, clock = self._record, self._supervisor, self._clock
+        cpus = os.sched_getaffinity(0)
         dpdk_cpus = reserve_dpdk_cpus(self._machine, self._scenario)
         fleet = LocalFleet(record, self._machine, supervisor, clock, master, dpdk_cpus)
         traffic = Traffic(record, self._machine, supervisor, clock, self._directory)
-        monitor = Monitor(record, supervisor, clock, fleet, traffic)
+        monitor = Monitor(record, supervisor, clock, fleet, traffic, cpus)
         await fleet.start(resources)
         is_dedicated = len(fleet.linux_nodes) == 1 and not self._machine.client_workers
         if is_dedicated and self._scenario.lab.pin_workers is not False:

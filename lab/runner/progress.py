@@ -34,12 +34,14 @@ class Monitor:
         clock: RunClock,
         fleet: LocalFleet,
         traffic: Traffic,
+        cpus: set[int],
     ) -> None:
         self._record = record
         self._supervisor = supervisor
         self._clock = clock
         self._fleet = fleet
         self._traffic = traffic
+        self._cpus = cpus
 
     async def run(self) -> None:
         """Runs until it is cancelled."""
@@ -71,7 +73,7 @@ class Monitor:
     async def take_samples(self) -> None:
         if self._fleet.memif_gateway:  # first, because its rates change on whole seconds
             await self._fleet.memif_gateway.take_sample()
-        usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds())
+        usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds(self._cpus))
         # The filters come first, because a criterion divides their CPU time by the samples' interval.
         for process in sorted(self._supervisor.processes, key=lambda process: process.role != "filter"):
             role = process.role

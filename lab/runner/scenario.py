@@ -205,7 +205,7 @@ class LabSettings:
     server_round_us: Annotated[int, Range(1, 100_000)] | None = None
     pin_workers: bool | None = None
     memif_workers: PositiveCount | None = None
-    ring_size: Literal[256, 512, 1024, 2048, 4096, 8192, 16384] = 4096
+    ring_size: Literal[256, 512, 1024, 2048, 4096, 8192, 16384] = 8192
     flow_rules: bool = True
     max_server_flood_pps: PositiveCount = 100_000
 

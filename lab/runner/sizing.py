@@ -179,8 +179,9 @@ def _split_memif_load(scenario: Scenario, max_worker_count: int) -> tuple[Scenar
     per_filter = settings.filter_workers or max(1, min(math.ceil(rate / DPDK_WORKER_RATE), max_worker_count))
     other_floods = [flood for flood in scenario.flood if not scenario.is_memif_flood(flood)]
     rest = replace(scenario, flood=other_floods, lab=replace(settings, filters="xdp", filter_workers=1))
-    # A memif worker either sends to or receives from a filter worker, and does up to three such tasks.
-    return rest, per_filter, settings.memif_workers or math.ceil(2 * per_filter / 3)
+    # A filter worker makes two tasks, sending and receiving. Each memif worker gets three or four.
+    task_count = 3 if rate > DPDK_WORKER_RATE * per_filter else 4
+    return rest, per_filter, settings.memif_workers or math.ceil(2 * per_filter / task_count)
 
 
 def estimate_required_core_count(scenario: Scenario) -> int:

@@ -115,7 +115,7 @@ def test_namespace_of_a_stopped_server_ends_with_its_testbed(nodes, keyring_path
         wait_until(lambda: "observer" not in observer.run_ip("link show"), "the end of the namespace")
 
 
-# A ring holds 1.6 s of this flood, so that no stall of a shared core drops a frame.
+# A ring holds 3 s of this flood, so that no stall of a shared core drops a frame.
 DPDK_SCENARIO = """
 duration_s = 9
 fleet = { servers = 2, filters = 2, spare_filters = 1, failover_ms = 600 }

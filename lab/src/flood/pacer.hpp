@@ -18,12 +18,15 @@ class Pacer {
     return static_cast<uint64_t>(flood_.count_due_packets(time_s) * share_);
   }
 
-  // The number of packets to send now.
-  uint64_t take_due_packets(double time_s) {
+  // The number of packets to send now. Late packets wait unless the total is at most `max_catch_up_count`.
+  uint64_t take_due_packets(double time_s, uint32_t max_catch_up_count = UINT32_MAX) {
     handled_count_ = std::max(handled_count_, count_scheduled_packets(time_s - kMaxLatenessS));
     const double max_rate = kCatchUpFactor * flood_.rate_pps * share_;
     const double max_burst_size = std::max(max_rate * kMaxBurstS, kSmallBurstSize);
-    const double allowance = std::min(max_rate * (time_s - last_time_s_), max_burst_size);
+    const double elapsed_s = time_s - last_time_s_;
+    const double timely_count = flood_.rate_pps * share_ * std::min(elapsed_s, kMaxTimelyGapS);
+    const double allowance =
+        std::min({max_rate * elapsed_s, max_burst_size, std::max<double>(timely_count, max_catch_up_count)});
     const uint64_t count = std::min(count_backlog(time_s), static_cast<uint64_t>(allowance) + 1);
     handled_count_ += count;
     last_time_s_ = time_s;
@@ -38,6 +41,7 @@ class Pacer {
   // A worker that was descheduled must not turn its backlog into a burst far above the entry's rate.
   static constexpr double kCatchUpFactor = 1.5;
   static constexpr double kMaxBurstS = 0.002;
+  static constexpr double kMaxTimelyGapS = 100e-6;
   // Fits any socket buffer, and lets a slow flood keep its rate on a core that it shares.
   static constexpr double kSmallBurstSize = 512;
 

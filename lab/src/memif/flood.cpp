@@ -32,13 +32,14 @@ bool MemifFlood::send_due_frames(double time_s, MemifSender& sender) {
   return true;
 }
 
-MemifFlood::Batch MemifFlood::take_due_batch(double time_s) {
+MemifFlood::Batch MemifFlood::take_due_batch(double time_s, uint32_t max_catch_up_count) {
   const auto find_due_stream = [&] {
     return std::ranges::find_if(streams_, [](const Stream& stream) { return stream.due_count != 0; });
   };
   if (time_s >= next_poll_time_s_ && find_due_stream() == streams_.end()) {
     next_poll_time_s_ = time_s + kPollIntervalS;
-    for (Stream& stream : streams_) stream.due_count = stream.pacer.take_due_packets(time_s);
+    for (Stream& stream : streams_)
+      stream.due_count = stream.pacer.take_due_packets(time_s, max_catch_up_count);
   }
   const auto stream = find_due_stream();
   if (stream == streams_.end()) return {};

@@ -29,7 +29,7 @@ class alignas(64) MemifFlood {
   // Sends the next due batch. Returns false if none was due. `time_s` counts from the plan's start.
   bool send_due_frames(double time_s, MemifSender& sender);
   // For a caller that sends elsewhere: the next due batch, which counts as handled.
-  Batch take_due_batch(double time_s);
+  Batch take_due_batch(double time_s, uint32_t max_catch_up_count = UINT32_MAX);
 
   bool is_finished(double time_s) const;
   const MemifFloodCounters& get_counters() const { return counters_; }

@@ -11,6 +11,13 @@ constexpr uint32_t kMaxRoutedCount = 64;
 constexpr double kMaxPassedBurstS = 0.01;
 constexpr uint32_t kRandomIndexOffset = 1 << 16;  // beyond those of the flood workers
 
+// A wire has no bursts above its rate, so the backlog of a stalled thread goes only into a nearly empty ring.
+uint32_t count_catch_up_slots(MemifSender* ring) {
+  if (ring == nullptr) return UINT32_MAX;
+  const uint32_t reserved_count = ring->get_capacity() * 3 / 4;
+  return std::max(ring->count_free_slots(ring->get_capacity()), reserved_count) - reserved_count;
+}
+
 }  // namespace
 
 SendTask::SendTask(FilterLinks& filters, const Population& population, uint16_t worker_index)
@@ -20,13 +27,15 @@ SendTask::SendTask(FilterLinks& filters, const Population& population, uint16_t 
       random_(make_random(population.get_plan(), RandomStream::kFlood, kRandomIndexOffset + worker_index)) {}
 
 uint32_t SendTask::send_frames(double time_s) {
-  const MemifFlood::Batch batch = time_s < 0 ? MemifFlood::Batch{} : flood_.take_due_batch(time_s);
+  MemifSender* ring = select_flood_ring();
+  const MemifFlood::Batch batch =
+      time_s < 0 ? MemifFlood::Batch{} : flood_.take_due_batch(time_s, count_catch_up_slots(ring));
   if (batch.count != 0) {
     last_batch_time_s_ = filters_.path_mask != 0 ? time_s : -1;
   } else if (time_s >= 0 && time_s < last_batch_time_s_ + kMaxBatchGapS) {
     return 0;
   }
-  MemifSender* const ring = batch.count == 0 ? nullptr : select_flood_ring();
+  if (batch.count == 0) ring = nullptr;
   const uint32_t routed_count = std::min(input_.get_size(), kMaxRoutedCount);
   send_routed_frames(routed_count, ring, batch.count);
   if (ring == nullptr) {
