@@ -120,8 +120,28 @@ The container now gets the RST too: 0 of 15,988 took over 20 ms. That RST closes
 A model tester reused a port across a rehash, before the first claim had arrived. Entries keep seconds and a tie went to the last writer, so each server named the other, and 10 of 12 later
 connections on such tuples hung. The entry has no bits for finer times. But the server that loses a tie has both times in milliseconds, so it now repeats its claim if that is the newer.
 
-In the same script, 0 of 41 later connections on such tuples then failed, and 0 of 32 sessions that moved after a restart. Without a restart, 2 of 11 still hung. My guess is that a peer's time
-is converted up to 20 ms late, the interval of polling, which hides a smaller lead. Letting both servers repeat within that margin would flap until one socket closes, and was not tried.
+In the same script, 0 of 41 later connections on such tuples then failed, and 0 of 32 sessions that moved after a restart. Without a restart, 2 of 11 still hung.
+
+That repair had four gaps, which reading and a model showed:
+
+- A peer's time is converted late, by up to the 20 ms between polls. With a smaller lead each server took the other's claim for the newer, and neither repeated.
+- The error can carry a time across a second's boundary, so one table saw a tie and another none.
+- A repeat in the same second was itself a tie, decided by the order of arrival.
+- A server whose session had closed, or whose claim was still in the ring buffer, did not see the tie at all.
+
+| Option | Verdict |
+|---|---|
+| Finer times in the entry | No bits, and the conversion's error stays. |
+| Unix times, with the server's id for ties | One order everywhere, but clocks may differ by seconds, so the closed connection often wins. |
+| Let a wrongly named server forward once more | Makes any order harmless. But an aggregate cannot be wrapped twice, and the steering program has no stack left. Not built. |
+| **One claimant renews its claim in a later second** | Chosen. That wins in every table, whatever the errors and the order, and needs no new message. |
+
+The certainly newer server renews after 1.2 s. If neither is certain, the one whose socket is still in a listing 2 s later does; if both have closed, one renews a closed claim.
+The session stalls meanwhile, if it moves. Only an abandoned socket that opened within the conversion's error of its successor can still win. A real client needs two of its own round trips for that.
+
+tests/directory/ties_test.cpp runs 1,152 crossings of three tables for each family. My first version failed the tester's script after a restart (11 of 32 later connections hung), because
+it ignored closed sessions. The second failed 40 crossings, in which a restarted server renewed its abandoned socket before its rival had heard of it; the delay now counts from the discovery.
+The script then had no failure among 75 crossed tuples.
 
 The same tester found that a socket in TIME_WAIT hid a closed listener, so 22 of 22 clients on such tuples were reset instead of handed off. A second lookup, without the client's port, finds out.
 

@@ -76,6 +76,7 @@ void Exchange::apply_listing(const Listing& listing) {
 
 bool Exchange::handle_sockets(int64_t now_ms) {
   const bool has_served = !has_gap() && !keys_.empty() && publisher_.handle_sockets(now_ms);
+  store_own_claims(now_ms);  // first, so that a tie is found with the peer's exact time at hand
   if (!subscriber_.handle_sockets()) return has_served;
   store_completeness(now_ms);
   return true;
@@ -86,18 +87,16 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
   update_defect(unix_offset_ms, now_ms);
   update_listener();
   update_tunnel_keys(now_ms);
-  openings_.read_records();
+  ties_.settle_ties(table_, sessions_, now_ms);
+  store_own_claims(now_ms);
   const uint64_t lost_count = std::atomic_ref(state_.lost_opening_count).load();
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
-    const std::vector<Claim> changes = sessions_.take_changes();
+    const std::vector<Claim> changes = std::exchange(unpublished_claims_, {});
     publisher_.publish_changes(changes, {now_ms, is_accepting && !has_wrong_clock_,
                                          std::max<int64_t>(now_ms + unix_offset_ms, 0), has_route});
-    table_.store_claims(kSelf, changes, now_ms);
     if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
   }
-  // In the next interval, by when every server has read the peer's claim.
-  for (const Claim& claim : table_.take_ties()) sessions_.settle_tie(claim);
   subscriber_.maintain_peers(now_ms);
   table_.sweep_part(kSweepPartCount, now_ms);
   store_routes();
@@ -119,6 +118,13 @@ ExchangeReport Exchange::make_report(int64_t now_ms) const {
     peer.ignores_queries = query_time_ms != 0 && now_ms - query_time_ms > kMaxFeedLagMs;
   }
   return report;
+}
+
+void Exchange::store_own_claims(int64_t now_ms) {
+  openings_.read_records();
+  const std::vector<Claim> changes = sessions_.take_changes();
+  table_.store_claims(kSelf, changes, now_ms);
+  unpublished_claims_.insert(unpublished_claims_.end(), changes.begin(), changes.end());
 }
 
 void Exchange::update_defect(int64_t unix_offset_ms, int64_t now_ms) {

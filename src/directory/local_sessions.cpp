@@ -1,5 +1,7 @@
 #include "directory/local_sessions.hpp"
 
+#include <algorithm>
+
 namespace syntick::directory {
 namespace {
 
@@ -18,6 +20,7 @@ void LocalSessions::record_opening(const Flow& flow, int64_t time_ms) {
 
 void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t start_ms,
                                   int64_t retention_ms) {
+  listing_start_ms_ = start_ms;
   for (auto& [flow, session] : sessions_) session.miss_count += session.open_time_ms < start_ms;
   for (const Claim& connection : connections) {
     const auto [position, is_new] =
@@ -35,12 +38,28 @@ void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t st
                 [&](const Claim& claim) { return start_ms - claim.open_time_ms > retention_ms; });
 }
 
-void LocalSessions::settle_tie(const Claim& peer_claim) {
-  // A converted time is late, if anything. With this margin for rounding, two servers never both repeat.
-  constexpr int64_t kMinLeadMs = 1;
-  const auto position = sessions_.find(peer_claim.flow);
-  if (position != sessions_.end() && position->second.open_time_ms - peer_claim.open_time_ms > kMinLeadMs)
-    changes_.push_back({peer_claim.flow, false, position->second.open_time_ms});
+void LocalSessions::renew_claim(const Flow& flow, int64_t time_ms) {
+  const auto position = sessions_.find(flow);
+  const Claim& claim = changes_.emplace_back(Claim{flow, position == sessions_.end(), time_ms});
+  if (claim.is_closed) {
+    closed_sessions_.push_back(claim);
+  } else {
+    position->second.open_time_ms = time_ms;
+  }
+}
+
+std::optional<int64_t> LocalSessions::find_open_time_ms(const Flow& flow) const {
+  if (const auto open = sessions_.find(flow); open != sessions_.end())
+    return int64_t{open->second.open_time_ms};
+  const auto closed =
+      std::ranges::find(closed_sessions_.rbegin(), closed_sessions_.rend(), flow, &Claim::flow);
+  if (closed == closed_sessions_.rend()) return std::nullopt;
+  return closed->open_time_ms;
+}
+
+bool LocalSessions::is_listed(const Flow& flow, int64_t min_start_ms) const {
+  const auto position = sessions_.find(flow);
+  return listing_start_ms_ >= min_start_ms && position != sessions_.end() && position->second.miss_count == 0;
 }
 
 std::vector<Claim> LocalSessions::list_claims() const {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,8 +23,14 @@ class LocalSessions {
   // completion here, closes the missing ones, and forgets the closed ones that are `retention_ms` old.
   void apply_listing(std::span<const Claim> connections, int64_t start_ms, int64_t retention_ms);
 
-  // Repeats this server's claim on the flow if it is the newer. Tables keep only seconds, and then the last.
-  void settle_tie(const Claim& peer_claim);
+  // Claims the flow again, open or closed as it is, as if it had opened at `time_ms`.
+  void renew_claim(const Flow& flow, int64_t time_ms);
+
+  bool is_open(const Flow& flow) const { return sessions_.contains(flow); }
+  // Of the flow's last session. It searches the closed ones in linear time.
+  std::optional<int64_t> find_open_time_ms(const Flow& flow) const;
+  // True if the last listing had the flow, and began at `min_start_ms` or later.
+  bool is_listed(const Flow& flow, int64_t min_start_ms) const;
 
   // The closed ones come first, because their tuples may be open again.
   std::vector<Claim> list_claims() const;
@@ -43,6 +50,7 @@ class LocalSessions {
   absl::flat_hash_map<Flow, Session, FlowHasher> sessions_;
   std::deque<Claim> closed_sessions_;  // in the order of their closing
   std::vector<Claim> changes_;
+  int64_t listing_start_ms_ = INT64_MIN;
 };
 
 }  // namespace syntick::directory

@@ -1,6 +1,7 @@
 #include "directory/session_table.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace syntick::directory {
 namespace {
@@ -57,6 +58,13 @@ bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int6
 Owner SessionTable::find_owner(const Flow& flow) const {
   const Entry* slot = find_slot(compute_fingerprint(key_, flow));
   return slot == nullptr ? kNoOwner : get_owner(load_entry(*slot));
+}
+
+std::optional<Claim> SessionTable::find_claim(const Flow& flow, int64_t now_ms) const {
+  const Entry* slot = find_slot(compute_fingerprint(key_, flow));
+  if (slot == nullptr) return std::nullopt;
+  const Entry entry = load_entry(*slot);
+  return Claim{flow, (entry & kClosedFlag) != 0, (now_ms / 1000 - get_age_s(entry, now_ms)) * 1000};
 }
 
 void SessionTable::request_snapshot(Owner owner) {
@@ -137,9 +145,11 @@ bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerp
     if (!claim.is_closed) entry |= old_entry & kMovedFlag;
   } else {
     const int64_t excess_age_s = get_age_s(entry, now_ms) - get_age_s(old_entry, now_ms);
-    if (excess_age_s > 0 || (claim.is_closed && (excess_age_s == 0 || is_expired(entry, now_ms))))
-      return true;
-    if (excess_age_s == 0 && get_owner(old_entry) == kSelf) ties_.push_back(claim);
+    if (!claim.is_closed && std::abs(excess_age_s) <= 1 && (owner == kSelf || get_owner(old_entry) == kSelf))
+      ties_.push_back(claim);
+    // This server's own sessions need no entry, but it would reset a peer's that it took for its own.
+    const bool loses_tie = claim.is_closed || owner == kSelf;
+    if (excess_age_s > 0 || (excess_age_s == 0 && loses_tie) || is_expired(entry, now_ms)) return true;
   }
   write_entry(*slot, is_expired(entry, now_ms) ? 0 : entry);
   return true;

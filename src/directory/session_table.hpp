@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bitset>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -21,12 +22,14 @@ class SessionTable {
   // For how long after its opening a closed session stays, so that a replay reaches the server that knows it.
   void set_retention_ms(int64_t retention_ms) { retention_s_ = retention_ms / 1000 + 1; }
 
-  // Of two owners' claims on a flow, the newer stays, or within a second the last. Returns false if the table
-  // had no room for one.
+  // Of two owners' claims on a flow, the newer stays, or within a second the last that is a peer's. Returns
+  // false if the table had no room for one.
   bool store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms);
-  // The peers' claims that have replaced this server's of the same second, since the last call.
+  // The open claims since the last call that met another within a second, of which one was this server's.
   std::vector<Claim> take_ties() { return std::exchange(ties_, {}); }
   Owner find_owner(const Flow& flow) const;
+  // Its time is a whole second.
+  std::optional<Claim> find_claim(const Flow& flow, int64_t now_ms) const;
 
   // A snapshot replaces an owner's entries in three steps: request_snapshot(), store_claims() once
   // has_pending_request() is false, and finish_snapshot().

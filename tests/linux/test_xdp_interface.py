@@ -186,7 +186,7 @@ def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, rea
 
     def send_and_get_problems():
         for _ in range(5):
-            link.send_frame(link.make_frame(make_segment(), TOO_MANY_TAGS if "kernel" in reason else b""))
+            link.send_frame(link.make_frame(make_segment()))
         return get_problems(node)
 
     node = link.start_filter()
@@ -196,7 +196,10 @@ def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, rea
         if "transmit" in reason:
             link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
             link.router.run_ip(f"link set {ROUTER_INTERFACE} xdpdrv off")
-        wait_until(lambda: reason in send_and_get_problems(), "the loss report")
+            wait_until(lambda: reason in send_and_get_problems(), "the loss report")
+        else:
+            assert reason in wait_for_loss_report(link, node, link.make_frame(make_segment(), TOO_MANY_TAGS))
+            assert link.exchange_packet(make_segment()) == make_segment()
 
 
 def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):

@@ -258,7 +258,7 @@ def test_completion_on_an_unlisted_interface(relayed_testbed, drops_invalid, def
     testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30 * defers_accept)])
     testbed.start_syntick()
     testbed.relay.rule = drop_all_but_syns
-    clients = [testbed.connect(service, timeout_s=2 * TIMEOUT_S) for service in SERVICES * 10]
+    clients = [testbed.connect(service, timeout_s=15) for service in SERVICES * 10]
     routes = list(zip(SERVICE_ADDRESSES, get_subnet_addresses(7)))
     testbed.gateway.run_ip(*(f"route add {address} via {gateway}" for address, gateway in routes))
     testbed.relay.rule = lambda segment: 0
