@@ -67,6 +67,7 @@ poll of the keyring, once a second, and the peers' feeds.
 ## What it costs
 
 - A fleet without `peer` needs a router that keeps flows, and the example no longer is one.
+- A host that boots while the router still has its route resets what reaches it before its daemon. The scripts dropped those packets with a boot unit.
 - BIRD merges at most 255 paths, where a group held 600 servers.
 - A restart of the router's BIRD stalls the service for the 1 to 4 s until its sessions are back. The groups outlasted it.
 - A session on a port that is not a service is not forwarded, so a change of servers may reset it.

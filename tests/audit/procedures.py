@@ -156,7 +156,7 @@ class Procedures(Operator):
         router.wait_for_sessions(len(fleet.nodes))
         router.wait_for_server_count(len(fleet.servers))
         self._players.send_signal(signal.SIGUSR2)
-        router.namespace.run_ip("nexthop flush")
+        router.namespace.run_ip("nexthop flush dev servers")
         wait_until(self._count_forwarded_packets, "a moved flow")
         fleet.install_inventory(CURRENT_VERSION)
         self.restart_watch()
