@@ -26,7 +26,10 @@ The gains are estimates from the times of single tests. The machine was not idle
 | Tests that wait for a minute or more start first. | Up to 150 s of tail |
 | QEMU and the kernels are downloaded in the build phase. | 40 s |
 
-That gives about 31 minutes. Under ThreadSanitizer and 18 workers on 8 cores, a scenario was invalid for an event that came 1.4 s late. So every test of the
+That gives about 32 minutes: 5 to install and build, 11 for the tests on processes, 8 for the guests and 8 for the audit. `test-system` took 631 s on 8 cores
+of a busy machine, and so sets the second figure.
+
+Under ThreadSanitizer and 18 workers on 8 cores, a scenario was invalid for an event that came 1.4 s late. So every test of the
 lab's runner is now `real_time`: it has two cores, after the tests that wait or in `test-system`.
 
 ## The RTNL lock is the limit
@@ -52,3 +55,8 @@ Expedited grace periods would remove the limit, but that is a setting of the who
 | Cores of their own for the linters | It moves the work, and the waiting tests still leave their cores idle. |
 | One pool of cores for all waiting tests | Tests that pin threads take the first CPUs of their set, so 45 workers would meet on two. |
 | The audit's halves side by side | 200 s, but a stall of 0.1 s makes a run invalid, and [that has happened](bugs/audit-clients-stall.md). |
+
+## Open
+
+The scaled `overload` scenario floods at 1.5 times a capacity that it has measured seconds before. Once, with a compiler on the same cores, it measured 63 k SYN/s and then
+answered 91 k, so too few attempts were refused. A larger multiple meets F16. CI keeps its background steps off those cores, but a host whose speed changes by half can still fail it.
