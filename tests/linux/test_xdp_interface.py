@@ -74,7 +74,8 @@ def require_cookies_on_every_queue(link):
 def wait_for_loss_report(link, node, frame):
     """Send `frame` 50 times a second. The limit is on the filter's clock, which a slow reply cannot move.
 
-    The caller must be `exclusive`: the filter needs more samples while it waits for the RTNL lock.
+    Unless it pauses the link monitor, the caller must be `exclusive`: the filter needs more samples while
+    it waits for the RTNL lock.
     """
     link.send_frame(frame)
     link.send_frame(frame)
@@ -174,6 +175,7 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     wait_for_recovery(link, node)
 
 
+@pytest.mark.real_time  # the report needs lost frames in each quarter of a second
 @pytest.mark.parametrize("reason", ["went to this host's kernel", "did not transmit"],
                          ids=["kernel", "driver"])
 def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, reason):
