@@ -122,7 +122,7 @@ SYNTICK_BPF_FUNCTION int send_to_peer(__sk_buff* packet, uint32_t send_index) {
   const uint32_t size = is_aggregate ? inner.payload_offset + packet->gso_size : inner.size;
   const bool is_too_big = size + overhead > route.mtu;
   const uint32_t head_size = (route.mtu - overhead - inner.payload_offset) & ~1U;
-  if (is_too_big && (inner.payload_offset == 0 || route.mtu <= overhead + inner.payload_offset ||
+  if (is_too_big && (!inner.is_whole_segment() || route.mtu <= overhead + inner.payload_offset ||
                      size > inner.payload_offset + 2 * head_size || size > kMaxSplitSize)) {
     return drop_packet(PacketEvent::kTooBig);
   }
@@ -139,7 +139,8 @@ SYNTICK_BPF_FUNCTION int send_to_peer(__sk_buff* packet, uint32_t send_index) {
     count_event(kind == ForwardingKind::kQuery     ? PacketEvent::kQueried
                 : kind == ForwardingKind::kHandoff ? PacketEvent::kHandedOff
                                                    : PacketEvent::kForwarded);
-    if (kind != ForwardingKind::kQuery) look_up_owner(hash_session(bpf::get_words(inner.flow)), true);
+    if (kind != ForwardingKind::kQuery && inner.is_whole_segment())
+      look_up_owner(hash_session(bpf::get_words(inner.flow)), true);
   }
   packet->tc_index = 0;
   if ((must_split && !keep_segment_part(packet, kEthernetHeaderSize + overhead, bpf::get_words(inner),
@@ -245,7 +246,7 @@ SYNTICK_BPF_FUNCTION int receive_from_peer(__sk_buff* packet, int is_ipv4) {
   packet->tc_index = make_received_index(kind);
   if (kind == ForwardingKind::kAnswer) return accept_answer(packet, fingerprint, inner.acknowledgement, id);
   count_event(PacketEvent::kReceived);
-  look_up_owner(fingerprint, true);
+  if (inner.is_whole_segment()) look_up_owner(fingerprint, true);
   uint32_t interface_index = packet->ifindex;
   if (!is_service_interface(*state, interface_index)) {
     interface_index = state->service_interface_indexes[0];

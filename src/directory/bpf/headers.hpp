@@ -17,6 +17,9 @@ struct SessionPacket {
   uint32_t tcp_offset;
   uint32_t payload_offset;
   uint32_t acknowledgement;
+
+  // An error takes another path than its session, and so does not show that the session has moved.
+  SYNTICK_INLINE bool is_whole_segment() const { return payload_offset != 0; }
 };
 
 SYNTICK_INLINE bool load_bytes(__sk_buff* packet, uint32_t offset, auto& value) {
