@@ -125,7 +125,9 @@ SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_o
   // old contents, which would mislead this host's TCP, so padding forces one.
   uint32_t new_size = link_size + (size > scratch.segment.tcp_offset ? size : scratch.segment.tcp_offset);
   if (new_size == packet->len && !is_outgoing) new_size += 4;
-  if (new_size != packet->len && call_helper<BPF_FUNC_skb_change_tail>(packet, new_size, uint64_t{0}) != 0) {
+  // The helper refuses an aggregate that a peer has forwarded over a veth. This host's IP then trims it.
+  if (new_size != packet->len && call_helper<BPF_FUNC_skb_change_tail>(packet, new_size, uint64_t{0}) != 0 &&
+      (is_outgoing || packet->gso_size == 0)) {
     return false;
   }
   // The second helper completes the checksum, unless Linux has marked the packet for a device to do so.
