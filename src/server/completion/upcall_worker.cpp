@@ -34,12 +34,7 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
                handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
                return ++batch_size_ < kMaxUpcallBatchSize;
              }),
-      repeat_queue_(programs.get_object().get_map_descriptor("repeats"),
-                    [this](std::span<const uint8_t> record) {
-                      const auto& deferral = *reinterpret_cast<const Deferral*>(record.data());
-                      if (!is_settled(deferral)) repeats_.push_back(deferral);
-                      return true;
-                    }),
+      repeat_queue_(programs.get_object().get_map_descriptor("repeats")),
       former_keys_(programs.get_key_histories()),
       dropped_acks_(kMaxDroppedAckCount),
       filter_evidence_(std::atomic_ref(programs.get_state().heartbeat_ms).load() != 0) {
@@ -156,14 +151,19 @@ bool UpcallWorker::is_settled(const Deferral& deferral) const {
   return records.contains(deferral.segment) || records.contains(deferral.segment, kAttempted);
 }
 
-// As their clients would retransmit them. Returns when the next one is due.
+// As their clients would retransmit them. Each stays in the ring until then, so that the next process finds
+// it. Returns when the next one is due.
 int64_t UpcallWorker::repeat_completions(int64_t now_ms) {
   constexpr int64_t kRepeatIntervalMs = 200;
-  repeat_queue_.read_records();
-  for (; !repeats_.empty(); repeats_.pop_front()) {
-    const Deferral& deferral = repeats_.front();
+  constexpr int64_t kFeedTimeoutMs = 500;
+  for (; const void* record = repeat_queue_.peek_record(); repeat_queue_.pop_record()) {
+    const auto& deferral = *static_cast<const Deferral*>(record);
+    if (is_settled(deferral)) continue;
     if (now_ms < deferral.time_ms + kRepeatIntervalMs) return deferral.time_ms + kRepeatIntervalMs;
-    if (!is_settled(deferral)) inject_segment(deferral, Stage::kArrived);
+    // A peer may have opened it while no process was reading the feeds.
+    if (deferral.time_ms < start_ms_ && now_ms < start_ms_ + kFeedTimeoutMs && !directory_.is_complete())
+      return now_ms + kWorkerPollIntervalMs;
+    inject_segment(deferral, Stage::kArrived);
   }
   return INT64_MAX;
 }

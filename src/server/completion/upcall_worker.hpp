@@ -1,10 +1,11 @@
 // Runs the handler on the segments that the steering program defers, and carries out its decisions.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "admission/deferral_handler.hpp"
 #include "admission/former_keys.hpp"
+#include "bpf/ring_cursor.hpp"
 #include "bpf/ring_reader.hpp"
 #include "directory/directory.hpp"
 #include "keyring/reader.hpp"
@@ -56,9 +57,9 @@ class UpcallWorker {
   HeldCompletions& held_completions_ = deferral_handler_.get_held_completions();
   SearchQueue searches_;
   RingReader queue_;
-  RingReader repeat_queue_;
-  std::deque<Deferral> repeats_;  // completions that have awaited peers, oldest first
-  LiveKeys keys_{};               // the program's
+  RingCursor repeat_queue_;  // completions that have awaited peers, oldest first
+  int64_t start_ms_ = get_boot_time_ms();
+  LiveKeys keys_{};  // the program's
   FormerKeys former_keys_;
   uint32_t batch_size_ = 0;
   std::vector<Deferral> dropped_acks_;  // a ring of the last bare ACKs that got no search

@@ -25,10 +25,13 @@ SYNTICK_BPF_PERSISTENT(upcalls);
 
 // The completions that await peers. Nearly all have opened before the process looks, so none wakes it.
 struct RepeatQueue {
+  using Value = Deferral;
+
   int (*type)[BPF_MAP_TYPE_RINGBUF];
   int (*max_entries)[1 << 19];
 };
 SYNTICK_BPF_MAP RepeatQueue repeats{};
+SYNTICK_BPF_PERSISTENT(repeats);
 
 // Only the process uses it.
 SYNTICK_BPF_MAP bpf::ShardedMap<HeldSegments> overflow_shards{};
