@@ -9,8 +9,8 @@ import struct
 import time
 
 import pytest
-from scapy.layers.inet import IP, TCP
-from scapy.layers.inet6 import IPv6
+from scapy.layers.inet import ICMP, IP, TCP
+from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 
 from harness.clock import FakeClock
 from harness.daemons import make_daemon_command
@@ -21,11 +21,12 @@ from harness.subnets import configure_subnet, get_subnet_addresses
 from support.foreign_programs import TCX_PASS, attach_tcx_program, attach_xdp_program, list_tcx_programs
 from support.kernel_host import (GREETING, INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
                                 PeerServer, check_sessions)
 from support.processes import SYNTICK, run_syntick
 from support.routed_host import load_ruleset
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
@@ -184,6 +185,21 @@ def test_packet_too_big_reaches_the_owner(pair):
     sessions = open_moved_sessions(pair, 2)
     pair.router.run_ip(*(f"route add {address} dev clients mtu lock 1300" for address in CLIENT_ADDRESSES))
     check_sessions(sessions, 3000)
+
+
+@FAMILIES
+def test_a_forwarded_packet_too_big_does_not_count_its_session_as_moved(pair, family):
+    pair.start_daemons()
+    owner, forwarder = pair.servers
+    session = pair.connect(SERVICES[family])
+    pair.wait_for_entries(forwarder, owner, 1)
+    pair.set_next_hops(forwarder)
+    header, client, service = (IP, IPv6)[family], CLIENT_ADDRESSES[family], SERVICE_ADDRESSES[family]
+    error = (ICMP(type=3, code=4, nexthopmtu=1300), ICMPv6PacketTooBig(mtu=1300))[family]
+    quote = header(src=service, dst=client) / TCP(sport=SERVICE_PORT, dport=session.getsockname()[1])
+    repeat_packet_until(pair, header(src=client, dst=service) / error / quote,
+                        lambda: owner.count_packets("received") > 0)
+    assert [server.reload_options(peer=[]) for server in pair.servers] == ["", ""]
 
 
 def test_dead_daemons_keep_forwarding_and_reset_nothing(pair):
@@ -385,6 +401,9 @@ def test_a_replayed_request_is_served_once_while_a_process_is_down(pair, family,
         count = running.count_packets(event)
         repeat_packet_until(pair, request,
                             lambda: running.count_packets(event) > count or other.application.peers)
+    for _ in range(10):  # past the process's repeat and the arbiter's timeout
+        send_raw_packets(pair.clients, requests)
+        time.sleep(0.25)
     assert [len(server.application.peers) for server in pair.servers] == [8, 0]
 
 
@@ -484,6 +503,7 @@ def test_a_repeated_bare_ack_opens_one_connection(create_fleet, family, syn_cook
     copy_bare_acks(fleet, family, second)
     sessions = [fleet.connect(SERVICES[family]) for _ in range(30)]
     check_greetings(sessions)
+    time.sleep(1)  # past the process's repeat and the arbiter's timeout
     assert fleet.count_sockets() == len(sessions)
 
 
@@ -556,6 +576,61 @@ def test_clients_that_wait_for_a_greeting_are_served_if_no_arbiter_answers(pair)
     assert server.count_packets("queried") > 0 and server.count_packets("unarbitrated") > 0
     wait_until(lambda: check_greetings([pair.connect(SERVICES[0])])
                or "UDP port" in "".join(server.get_directory()["problems"]), "the problem")
+
+
+@pytest.mark.parametrize("is_process_down", [True, False], ids=["down", "restart"])
+def test_the_next_process_repeats_a_lost_query(pair, is_process_down):
+    greet_clients(pair)
+    pair.start_daemons(syn_cookies="always")
+    server = pair.servers[0]
+    drop_peer_packets(pair, "udp")
+    if is_process_down:
+        server.kill_daemon()
+    sessions = [pair.connect(service) for service in SERVICES * 20]
+    if not is_process_down:
+        time.sleep(0.3)  # so the process has seen the queries, but has normally not given up on the arbiter
+        server.kill_daemon()
+    server.start_daemon()
+    check_greetings(sessions)
+    assert pair.count_connections() == len(sessions)
+
+
+def test_an_aggregate_that_returns_from_its_arbiter_removes_its_half_open_socket(pair):
+    """The bare ACKs are lost. With its process paused, the server does not drop a request for the feeds."""
+    pair.start_daemons()
+    server = pair.servers[0]
+    server.node.process.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(1.5)
+        with drop_client_segments(pair, "tcp flags == ack"):
+            sessions = [pair.connect(service) for service in SERVICES * 20]
+            for session in sessions:
+                session.sendall(b"x" * 3000)
+        assert all(receive_exactly(session, 3000) == b"x" * 3000 for session in sessions)
+    finally:
+        server.node.process.send_signal(signal.SIGCONT)
+    assert server.count_packets("queried") > 0
+    assert server.get_status()["counters"]["steering"]["rewrite_paused"] == 0
+
+
+@parametrize_trigger("is_ack_lost", BrokenPromiseError, "T15: nobody repeats a forwarded bare ACK")
+def test_a_client_that_reuses_a_peers_tuple_gets_its_greeting(pair, is_ack_lost):
+    """The loss stands for an owner that has just gone off."""
+    greet_clients(pair)
+    pair.start_daemons(syn_cookies="always")
+    owner, forwarder = pair.servers
+    session = pair.connect(SERVICES[0], 20_000)
+    check_greetings([session])
+    abort_session(session)
+    wait_until(lambda: pair.count_sockets() == 0, "the abort")
+    pair.wait_for_entries(forwarder, owner, 1)
+    pair.set_next_hops(forwarder)
+    if is_ack_lost:
+        drop_peer_packets(pair, "udp")
+    session = pair.connect(SERVICES[0], 20_000)
+    wait_until(lambda: forwarder.count_packets("forwarded") > 0, "the forwarded ACK")
+    check_promise(select.select([session], [], [], 2 if is_ack_lost else TIMEOUT_S)[0], "no greeting")
+    check_greetings([session])
 
 
 @pytest.mark.parametrize("service", SERVICES)
