@@ -31,6 +31,11 @@ depends on nothing, and a wrong byte is worse than a round trip.
 - **Data without a bare ACK still waits for the feeds.** Deleting that wait was tempting. But arbiters change when a server joins, which is also when routes change.
 - **A query may be lost,** and a client that waits for a greeting never repeats its ACK. So the program queues a copy, without a wakeup, and the process injects the few that have
   not opened after 200 ms. The table of held completions was rejected for this: its intervals grow with its size, and diverge above 20,000 connections/s.
+- **The copies outlive the process.** At first the ring was new at each start, and the process moved its records to memory: with 10% loss between servers and rolling
+  restarts, 3 of about 560 clients that wait for a greeting hung. Now the next process takes the ring over, and a record leaves it only after its repeat. libbpf consumes
+  whatever it shows, hence `RingCursor`. An inherited record first waits up to 0.5 s for the feeds, because its client may have opened elsewhere.
+- **An aggregate keeps its encapsulation mark over a veth,** and `bpf_skb_change_tail` refuses it. So one that returned from its arbiter could not become the RST for its
+  half-open socket, which paused the rewriting of SYN-ACKs for 60 s. The RST is now written over it, and IP trims the rest.
 - **Every completion is asked about at least once.** In the first version the wait for the feeds could use up the timeout, and a test served 1 of 8 replays again.
 - **The grant table** has 8-way buckets, in which concurrent insertions pick the same oldest slot, so one compare-and-swap decides. A BPF hash map would take eight times the memory.
 
