@@ -37,4 +37,6 @@ The verdicts' table was direct-mapped, and two of six handshakes share one of 65
 | A larger table | Not built. The gain is linear, and upgrades inherit the map. |
 | Two entries for each index, of which the older one is replaced | Chosen. Three of six handshakes share a set once in 54 million rounds. The map is unchanged, and both entries are in one cache line. |
 
+With both changes, none of 5,768 rounds failed; the earlier rate predicts about two.
+
 The limit remains at high rates: at 10,000 handshakes a second, a verdict lasts for about 6 s.
