@@ -16,6 +16,13 @@ from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 MAP_NAME_OFFSET = 24  # in struct bpf_map_info
+# So that no retransmission can help. It is loaded beforehand: `nft` can take seconds on a busy machine, and
+# a flood that the locked scratch hides for that long has ended for the server.
+DROP_REPEATED_SYNS = """table inet host {
+  set sent { typeof meta nfproto . tcp sport; flags dynamic; }
+  chain rules { type filter hook output priority 0;
+    tcp flags syn meta nfproto . tcp sport @sent drop; tcp flags syn add @sent { meta nfproto . tcp sport }; }
+}"""
 
 
 def set_scratch_locks(node, value):
@@ -36,6 +43,7 @@ def set_scratch_locks(node, value):
 def test_packets_wait_for_the_scratch_and_none_is_lost(testbed):
     application = testbed.start_application(backlog=FLOODED_BACKLOG)
     testbed.start_syntick()
+    load_ruleset(testbed.clients, DROP_REPEATED_SYNS)
     testbed.enter_context(testbed.use_cookies())
     clients = [testbed.create_client(service, timeout_s=0) for service in SERVICES]
     set_scratch_locks(testbed.node, 1)
@@ -46,8 +54,6 @@ def test_packets_wait_for_the_scratch_and_none_is_lost(testbed):
         # Behind a filter it is the ACK that waits, and no client retransmits that.
         assert testbed.mode == "filter" or select.select([], clients, [], 0)[1] == []
         assert application.peers == []
-        load_ruleset(testbed.clients, "table inet host { chain rules { type filter hook output priority 0; "
-                                      "tcp flags syn drop; }; }")  # so that no retransmission can help
     finally:
         set_scratch_locks(testbed.node, 0)
     wait_until(lambda: len(application.peers) == len(clients), "the connections", 5)
