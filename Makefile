@@ -104,7 +104,7 @@ test-simulation: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
 
 test-linux: build-tests build-previous
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 2) --maxprocesses 20 \
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 3 / 2) --maxprocesses 12 \
 	  -m '$(SLOW_MARKERS) and not real_time' tests/linux
 
 test-system: build-tests build-previous

@@ -47,6 +47,10 @@ of CI's 3,400 tests with namespaces, no number of workers gets that phase much b
 
 Expedited grace periods would remove the limit, but that is a setting of the whole machine.
 
+The first whole run with 39 workers reached the guests after 18.5 minutes, but four tests failed while the load average was near 110. In one, a server took over 30 s longer than
+its timer to add a route; in another, a step that runs `nft` took about 7 s. The cause is inferred, not traced. So that phase now has 29 workers, near the 26 that had shown no such
+stall: 12, 7 and 6, with `make test` after the scenarios.
+
 ## Not used
 
 | Option | Why |
