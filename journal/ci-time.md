@@ -48,8 +48,21 @@ of CI's 3,400 tests with namespaces, no number of workers gets that phase much b
 Expedited grace periods would remove the limit, but that is a setting of the whole machine.
 
 The first whole run with 39 workers reached the guests after 18.5 minutes, but four tests failed while the load average was near 110. In one, a server took over 30 s longer than
-its timer to add a route; in another, a step that runs `nft` took about 7 s. The cause is inferred, not traced. So that phase now has 29 workers, near the 26 that had shown no such
+its timer to add a route; in another, a step that runs `nft` took about 7 s. The second is explained below; the cause of the first is inferred. So that phase now has 29 workers, near the 26 that had shown no such
 stall: 12, 7 and 6, with `make test` after the scenarios.
+
+## One test starved its neighbours
+
+The namespace lab once failed with 14 response timeouts and an expired BFD session, after its clients and its servers' feeds had stalled for 8 s. Wrong guess:
+that the number of workers was the cause. `test_kernel_preemption.py` had held the scratch's locks during those seconds. Its waiting packets loop through the backlog, so
+every task that sends or receives on such a CPU also runs 2 ms of softirqs: 50 datagrams over the loopback took up to 115 ms instead of 0.27 ms. The test ran `nft` before
+it released the locks, and took 8 s in two of its rows. In both intervals, none of the other workers began a test.
+
+It now loads its rules first, holds the locks for 0.2 s, and is `exclusive`. The lab's tests stayed where they were: as `real_time` they would add an estimated
+three minutes to each sanitizer's step.
+
+The same run showed F17. The router's BIRD took 0.2 and 0.4 s to remove the BFD session of a closed BGP session, so that session came up once more, and the filter
+rejected its successor's discriminator for 2.55 s each time.
 
 ## Not used
 
