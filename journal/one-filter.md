@@ -147,7 +147,7 @@ stolen time mostly covers only the CPUs that do not poll.
 
 ## Open
 
-- `make demo-dpdk` measures the capacity without the hosts and runs at 70% of it. That passed on 5 Xeon CPUs at 5.6 M, and was too much for the EPYC. Half would have been 42 M.
+- `make demo-dpdk` measures the capacity without the hosts. Running at 70% of it passed on 5 Xeon CPUs at 5.6 M, and was too much for the EPYC. It now runs at half, which would have been 42 M there.
 - The lab gives a worker 5 M SYN/s, which is too much for the EPYC: 40 M needs `lab.filter_workers=12` there.
 - Three runs on the EPYC took 60 to 100 s longer than the usual 75 s, outside their 30 s of load. The cause was not looked for.
 - `flow_rules = false` was not run at full size.

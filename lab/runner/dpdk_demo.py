@@ -19,7 +19,7 @@ from runner.series import compute_counter_rates, format_count
 
 FULL_SCALE_CORE_COUNT = 32
 # The share of its capacity at which a filter catches up after a stall before its rings overflow.
-MAX_FILTER_UTILIZATION = 0.7
+MAX_FILTER_UTILIZATION = 0.5
 CALIBRATION_INTERVAL_S = (1, 4)
 
 
