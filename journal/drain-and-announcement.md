@@ -54,3 +54,9 @@ Three servers behind BIRD with plain ECMP were each drained and resumed under 40
 opened twice (`tests/linux/test_draining.py`). No larger size was run.
 
 The first refusal of SYNs dropped them all: I had assumed that `verify_checksums` copies the packet, and it reads an earlier copy.
+
+## A stall delayed the next update twentyfold
+
+In one CI run a booted server had not announced itself 38 s after its timer. I first blamed the RTNL lock. But its CPUs had stalled for 8 s, and the pause between updates was 20 times
+the wall time of the last count of sessions, so a stall within a count would give 160 s. That cause was found by reading, and no test forces it. The pause now follows the thread's
+CPU time, and is at most 10 s, because Linux may charge softirq time to the thread.

@@ -1,5 +1,6 @@
 #include "server/routing/announcer.hpp"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr int64_t kDrainPollIntervalMs = 20;
 constexpr int64_t kRouteUpdateIntervalMs = 500;
+constexpr int64_t kMaxRouteUpdateIntervalMs = 10'000;
 // Bounded, so that a dead key source cannot keep a fleet out of the path.
 constexpr int64_t kKeyringTimeoutMs = 30'000;
 // `syntick watch` replaces an outdated keyring within this time, even if its first attempt fails.
@@ -55,7 +57,8 @@ void Announcer::run(WorkerContext& context) {
     if (now_ms >= next_update_ms) {
       context.run_blocking([&] { update_host(was_draining, now_ms); });
       // Linux lists a large conntrack table slowly, and stalls a CPU's packets meanwhile.
-      next_update_ms = now_ms + std::max(kRouteUpdateIntervalMs, 20 * session_count_time_ms_);
+      next_update_ms =
+          now_ms + std::clamp(20 * session_count_time_ms_, kRouteUpdateIntervalMs, kMaxRouteUpdateIntervalMs);
     }
     context.wait_for_input(std::span<const int>(), kDrainPollIntervalMs * kNanosecondsPerMillisecond);
   }
@@ -168,9 +171,11 @@ void Announcer::apply_decision(const RouteDecision& decision, const Announcement
 uint64_t Announcer::count_sessions(std::span<const Address> addresses) {
   std::vector<Service> all_ports;
   for (const Address& address : addresses) all_ports.push_back({address, 1, UINT16_MAX});
-  const int64_t start_ms = get_boot_time_ms();
-  const size_t count = directory::list_connections(make_service_set(all_ports), false, start_ms).size();
-  session_count_time_ms_ += get_boot_time_ms() - start_ms;
+  // CPU time, so that a pause of this process does not delay the next update.
+  const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+  const size_t count =
+      directory::list_connections(make_service_set(all_ports), false, get_boot_time_ms()).size();
+  session_count_time_ms_ += (read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns) / kNanosecondsPerMillisecond;
   return count;
 }
 
