@@ -36,3 +36,16 @@ unreachable nodes would hold its slots for the whole timeout. Five alternating r
 
 The error fell twelvefold at 600 nodes; the run times' ranges overlap. With all 600 nodes paused, `insert` refuses after 1.68 s
 (1.62 to 1.73, 3 runs).
+
+## A silent node and the probes' timeout
+
+With one withdrawn server powered off, `status` sometimes ended with "too few probes are known to have crossed" the healthy servers.
+Every poll waited 1.5 s for the silent node, so the 5 s of probing held four polls, which is the least that a verdict needs. The time in
+which `route_status_command` blocked counted too, and one lost poll was enough. The first guess, a race in the test, was wrong.
+
+One run each, with three servers and a `sleep` before `route_status_command`: delays of 0 and 1 s were verified, after 7.6 and 7.2 s;
+delays of 2 and 3 s were not.
+
+Now the timeout starts once the routes are read, and a node that missed a poll gets 500 ms in the next, or twice the slowest reply's
+time. The two changes were not measured separately. A timeout of 500 ms for every node, as in `insert`, was not built: `status` would
+report a slow node as silent. `status --watch` keeps 1.5 s for every node, so that it finds a distant node that returns.

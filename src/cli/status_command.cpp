@@ -1,7 +1,9 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
 
+#include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "base/json.hpp"
 #include "base/log.hpp"
@@ -58,12 +60,18 @@ class StatusCommand {
     poller_.find_withdrawn_servers(routes_);
     TrafficSample traffic;
     bool has_withdrawn_servers = false;
-    int64_t probe_start_ms = 0;             // traffic.duration_ms when the probes were last still starting
+    int64_t probe_start_ms = 0;  // traffic.duration_ms once the probes had started and the routes were read
     std::optional<int64_t> first_reply_ms;  // the same when a probe first had a reply
     while (true) {
-      const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs);
+      // A verdict needs at least four polls, so a silent node must not delay each by kStatusTimeoutMs.
+      const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs, kStatusTimeoutMs,
+                                                 duration_ms > 0 ? kStatusTimeoutMs : kProbePollTimeoutMs);
       traffic.add_sample(view.traffic);
-      if (route_query.valid()) store_routes(route_query);
+      if (route_query.valid()) {
+        store_routes(route_query);
+        // No connection probe is planned while route_status_command blocks this thread.
+        probe_start_ms = traffic.duration_ms + get_monotonic_ms() - view.monotonic_ms;
+      }
       const ProbeDiagnosis& probes = prober_.update(view, is_from_router_ ? states_ : infer_routes(view));
       const bool has_new_withdrawal = probes.are_silent_servers_unrouted && !routes_.has_router_state() &&
                                       !std::exchange(has_withdrawn_servers, true);
@@ -75,13 +83,12 @@ class StatusCommand {
       // Without probes, so short a sample may miss sparse connections.
       const bool needs_longer_sample = !players.has_open_path && traffic.count_flows() > 0 &&
                                        traffic.duration_ms <= kRepeatStatusIntervalMs;
-      if (probes.is_starting) probe_start_ms = traffic.duration_ms;
+      if (probes.is_starting) probe_start_ms = std::max(probe_start_ms, traffic.duration_ms);
       if (!first_reply_ms && probes.is_path_usable) first_reply_ms = traffic.duration_ms;
-      // A verdict on a failure needs most of the timeout, so a slow route_status_command must not count
-      // against it.
+      // A verdict on a failure needs most of the timeout after the first reply.
       const int64_t timeout_ms =
           kProbeCoverageTimeoutMs +
-          (probes.has_unexplained_failures ? first_reply_ms.value_or(probe_start_ms) : probe_start_ms);
+          std::max(probe_start_ms, probes.has_unexplained_failures ? first_reply_ms.value_or(0) : 0);
       if (duration_ms > 0
               ? traffic.duration_ms >= duration_ms
               : (probes.is_conclusive() && !needs_longer_sample) || traffic.duration_ms >= timeout_ms) {

@@ -186,8 +186,28 @@ def test_a_silent_server_blocks_only_while_it_is_routed(tmp_path, tmp_path_facto
         server.host.namespace.run_ip(f"link set {NODE_INTERFACE} down")
         assert lab.run_json("insert")["verified"]
         status = lab.run_json("status")
-    assert status["verified"] and status["share_at_risk"] == 0
+    assert status["verified"] and status["share_at_risk"] == 0, status["unverified_reason"]
     assert [warning["node"] for warning in status["warnings"]] == ["server1"]
+
+
+def delay_route_queries(lab, delay_s):
+    path = lab.fleet.inventory_path
+    inventory, edit_count = re.subn(r"""(?m)^route_status_command = ['"]+""", rf"\g<0>sleep {delay_s}; ",
+                                    path.read_text())
+    assert edit_count == 1
+    path.write_text(inventory)
+
+
+def test_status_verifies_a_fleet_with_a_silent_server_after_a_slow_route_query(lab):
+    lab.fleet.insert_filter()
+    server = lab.fleet.servers[0]
+    lab.launcher.stop_process(server.daemon)
+    lab.launcher.stop_process(server.bird)
+    lab.router.wait_for_server_count(1)
+    server.host.namespace.run_ip(f"link set {NODE_INTERFACE} down")
+    delay_route_queries(lab, 2)
+    status = lab.run_json("status")
+    assert status["verified"], status["unverified_reason"]
 
 
 def test_status_puts_no_player_at_risk_for_a_filter_outside_the_path(lab):
@@ -339,11 +359,7 @@ def test_status_finds_a_missing_listener_after_a_slow_route_query(lab):
     open_listeners(lab, 2000)
     open_listeners(lab, 1000)[0].close()
     add_service(lab, RANGE, probe_ports=(1000, 2000))
-    path = lab.fleet.inventory_path
-    inventory, edit_count = re.subn(r"""(?m)^route_status_command = ['"]+""", r"\g<0>sleep 2; ",
-                                    path.read_text())
-    assert edit_count == 1
-    path.write_text(inventory)
+    delay_route_queries(lab, 2)
     problem, = lab.run_json("status", expected_code=1)["problems"]
     assert problem["node"] == "server1" and f"{SERVICE_ADDRESSES[0]}:1000" in problem["reason"]
 

@@ -36,10 +36,11 @@ struct StatusQuery {
 class StatusRound {
  public:
   StatusRound(std::span<const InventoryNode> nodes, std::span<const std::optional<uint64_t>> probe_indexes,
-              long timeout_ms) {
+              long timeout_ms, std::span<const long> node_timeouts_ms) {
     for (size_t index = 0; index < nodes.size(); ++index) {
       queries_.emplace_back(nodes[index], nonce_,
-                            index < probe_indexes.size() ? probe_indexes[index] : std::nullopt, timeout_ms);
+                            index < probe_indexes.size() ? probe_indexes[index] : std::nullopt,
+                            index < node_timeouts_ms.size() ? node_timeouts_ms[index] : timeout_ms);
     }
   }
 
@@ -122,9 +123,10 @@ class StatusRound {
 
 std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes, std::span<const StatusKey> keys,
                                        long timeout_ms,
-                                       std::span<const std::optional<uint64_t>> probe_indexes) {
+                                       std::span<const std::optional<uint64_t>> probe_indexes,
+                                       std::span<const long> node_timeouts_ms) {
   raise_file_limit();  // every node may need a socket at the same time
-  StatusRound round(nodes, probe_indexes, timeout_ms);
+  StatusRound round(nodes, probe_indexes, timeout_ms, node_timeouts_ms);
   round.run_transfers();
   return round.take_statuses(keys);
 }

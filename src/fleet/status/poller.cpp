@@ -1,5 +1,7 @@
 #include "fleet/status/poller.hpp"
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "base/log.hpp"
 
@@ -21,13 +23,29 @@ RouteStates read_withdrawn_servers(const Routes& routes, const std::vector<Inven
   return {};
 }
 
+std::vector<long> compute_node_timeouts(const FleetView& previous, long timeout_ms, long silent_timeout_ms) {
+  if (std::ranges::none_of(previous.statuses, &NodeStatus::has_reply)) return {};
+  for (const NodeStatus& status : previous.statuses) {
+    if (!status.has_reply()) continue;
+    const long reply_duration_ms = status.report.reply_time_ms - status.report.request_time_ms;
+    silent_timeout_ms = std::max(silent_timeout_ms, 2 * reply_duration_ms);
+  }
+  std::vector<long> timeouts_ms;
+  timeouts_ms.reserve(previous.statuses.size());
+  for (const NodeStatus& status : previous.statuses)
+    timeouts_ms.push_back(status.has_reply() ? timeout_ms : std::min(timeout_ms, silent_timeout_ms));
+  return timeouts_ms;
+}
+
 }  // namespace
 
-const FleetView& FleetPoller::poll_nodes(const Keyring& master, int64_t interval_ms, long timeout_ms) {
+const FleetView& FleetPoller::poll_nodes(const Keyring& master, int64_t interval_ms, long timeout_ms,
+                                         long silent_timeout_ms) {
   if (view_) sleep_ms(view_->monotonic_ms + interval_ms - get_monotonic_ms());
   const int64_t start_ms = get_monotonic_ms();
-  std::vector<NodeStatus> statuses =
-      fetch_statuses(nodes_, derive_status_keys(master), timeout_ms, probe_indexes_);
+  std::vector<NodeStatus> statuses = fetch_statuses(
+      nodes_, derive_status_keys(master), timeout_ms, probe_indexes_,
+      view_ ? compute_node_timeouts(*view_, timeout_ms, silent_timeout_ms) : std::vector<long>());
   for (NodeStatus& status : statuses)
     status.is_draining |= is_unready_server(status) && withdrawn_servers_.contains(status.node.name);
   view_ = make_view(master, std::move(statuses), start_ms, view_ ? &*view_ : nullptr);

@@ -13,9 +13,10 @@ class FleetPoller {
  public:
   explicit FleetPoller(std::vector<InventoryNode> nodes) : nodes_(std::move(nodes)) {}
 
-  // Polls once `interval_ms` have passed since the start of the previous poll.
+  // Polls once `interval_ms` have passed since the start of the previous poll. A node that did not reply to
+  // it gets `silent_timeout_ms`, or twice the slowest reply's time if that is longer, up to `timeout_ms`.
   const FleetView& poll_nodes(const Keyring& master, int64_t interval_ms = 0,
-                              long timeout_ms = kStatusTimeoutMs);
+                              long timeout_ms = kStatusTimeoutMs, long silent_timeout_ms = kStatusTimeoutMs);
   // Asks the router about the latest poll's unready and silent servers, and returns whether it has withdrawn
   // any. Those count as draining in later polls, because a closed listener drains a server too.
   bool find_withdrawn_servers(const Routes& routes);
