@@ -65,6 +65,8 @@ class BgpFleet(Testbed):
     Each host finds its binary through a symbolic link, which an upgrade replaces.
     """
 
+    has_descriptor_stores = False  # True runs the servers as the packaged unit does
+
     def __init__(self, directory, filter_options, version=CURRENT_VERSION):
         super().__init__()
         self.directory = directory
@@ -178,6 +180,8 @@ class BgpFleet(Testbed):
 
     def start_daemon(self, node):
         prefix = self.filter_clock.make_command_prefix() if node is self.filter else []
+        if self.has_descriptor_stores and node is not self.filter:
+            prefix = ["env", f"NOTIFY_SOCKET={self.launcher.get_descriptor_store(node.name).path}"]
         node.daemon = node.start_process("syntick", *prefix, self._get_link(node.name) / "syntick",
                                          node.role, "--config", node.config_path)
         self.callback(remove_libfaketime_files, node.daemon.pid)

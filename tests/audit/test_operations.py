@@ -283,6 +283,9 @@ def record_fleet(directory, *fleet_arguments):
 
 def create_record(directory, filter_options, flood_shape):
     with record_fleet(directory, filter_options) as (fleet, record):
+        # Without a store, a stateless cookie's completion waits for a killed process, which can take longer
+        # than P4 allows. test_kernel_deferral.py covers that.
+        fleet.has_descriptor_stores = flood_shape is not None
         Operations(fleet, record).run_audit(flood_shape)
     return record
 
