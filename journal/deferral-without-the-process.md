@@ -55,3 +55,12 @@ those RSTs, but every host would need that hook, and clients that wait for a gre
 
 Tests: tests/linux/kernel/test_kernel_deferral.py. The lab's `DescriptorStore` plays systemd's part there. tests/drivers/test_package.py kills the real unit in a guest with
 Debian 13's Linux 6.12.117, which has `nft.base_seq`, and opens a filter's cookies while no process can start.
+
+## The audit had no store
+
+One run of the flooded audit failed its deadline: 2 of 191 attempts took 3.5 and 3.7 s. Their completions were in flight when the firewalled server's process was killed, and
+five restarts were killed before they attached, so it was down for 2.9 s. I first suspected the arbiter. But the record showed Linux's numbers for exactly that time: the audit
+ran its servers without a descriptor store, so the completions waited, as the manual says. No change of the product can meet 3 s in that setup.
+
+The flooded audits now have the store, as the packaged unit does, with unchanged limits and no exemption. In one run of each, no attempt of 9,450 and 9,527 was late.
+The other audits still have none.
