@@ -64,3 +64,6 @@ ran its servers without a descriptor store, so the completions waited, as the ma
 
 The flooded audits now have the store, as the packaged unit does, with unchanged limits and no exemption. In one run of each, no attempt of 9,450 and 9,527 was late.
 The other audits still have none.
+
+A model reviewer accepted that if a test keeps the case without a store: a server's own cookies, with requests in flight at the kill, served once within 3 s of the restart.
+The new test asserts all but the 3 s. That failed after an outage of 7.5 s whose bare ACKs were lost, because a completion with data is decided at the client's next retransmission.

@@ -141,7 +141,10 @@ The session stalls meanwhile, if it moves. Only an abandoned socket that opened 
 
 tests/directory/ties_test.cpp runs 1,152 crossings of three tables for each family. My first version failed the tester's script after a restart (11 of 32 later connections hung), because
 it ignored closed sessions. The second failed 40 crossings, in which a restarted server renewed its abandoned socket before its rival had heard of it; the delay now counts from the discovery.
-The script then had no failure among 75 crossed tuples.
+The script then had no failure among 75 crossed tuples, and none among 384 in the tester's five runs.
+
+A model reviewer found what remains (T14): if the loser opens the tuple once more before the winner's renewal, the renewal outranks that third connection. The winner's table
+already names the loser, so it reports no new tie. It would have to report every claim on a tuple that has one.
 
 The same tester found that a socket in TIME_WAIT hid a closed listener, so 22 of 22 clients on such tuples were reset instead of handed off. A second lookup, without the client's port, finds out.
 

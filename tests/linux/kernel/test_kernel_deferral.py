@@ -13,7 +13,7 @@ from support.admission_suite import GREETING
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import FIRST_CLIENT_PORT, has_cookie
 from support.routed_host import load_ruleset
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, RULESETS, STATEFUL,
                                   check_ban, connect, get_rule_counts, make_ban, make_chain, replace_ruleset,
                                   run_service, serve_clients)
@@ -105,6 +105,29 @@ def test_deferred_completions_are_judged_once_after_the_outage(testbed, nat, cau
             with pytest.raises(TimeoutError):
                 client.recv(1)
         assert get_rule_counts(testbed)["connections"] == len(application.peers)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.slow
+def test_requests_in_flight_at_a_crash_without_a_store_are_served_once(testbed):
+    testbed.has_descriptor_store = False
+    with run_service(testbed, STATEFUL) as application:
+        # The SYNs pass, and the completions are lost.
+        load_ruleset(testbed.gateway, "table inet delay { chain rules { type filter hook forward priority 0; "
+                                      f"tcp dport {SERVICE_PORT} tcp flags & syn == 0 drop; }}; }}")
+        clients = connect_with_cookies(testbed) + connect_with_cookies(testbed)
+        requests = [os.urandom(100) for _ in clients]
+        with run_outage(testbed):
+            testbed.gateway.run_command("nft", "delete table inet delay")
+            for client, request in zip(clients, requests):
+                client.sendall(request)
+            time.sleep(0.5)
+            assert application.peers == []
+        for client, request in zip(clients, requests):
+            client.settimeout(TIMEOUT_S)
+            assert receive_exactly(client, len(request)) == request
+            check_echo(client)
+        assert len(application.peers) == len(clients)
 
 
 @pytest.mark.parametrize("mode", ["always", "auto"])
