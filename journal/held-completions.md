@@ -120,3 +120,8 @@ A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs
 | syntick with `--xdp` | 0 | 403 | 1,597; 1,597 |
 
 Every completion that reached admission was served, so these clients' last ACKs were lost before it, as with Linux's own cookies (S10). I did not find out why more were lost with XDP.
+
+## A reset 0.2 ms early
+
+One audit saw a held client reset after 59.9998 s, where the manual says 60. Its other resets came from 0.5 ms after that. The arrival time is rounded down to a millisecond, so the
+deadline could be up to one early. The process now takes a held segment as due one millisecond later. The audit's limit is unchanged.

@@ -10,6 +10,8 @@ namespace syntick::server {
 namespace {
 
 constexpr int64_t kMaxSleepMs = 250;
+// Arrival times are rounded down, so a hold would otherwise end early by up to this.
+constexpr int64_t kClockResolutionMs = 1;
 constexpr uint32_t kMaxUpcallBatchSize = 64;
 constexpr int64_t kWorkerPollIntervalMs = 10;
 // Lets 8,000 forgotten sessions queue for a search at once.
@@ -70,8 +72,8 @@ void UpcallWorker::run(WorkerContext& context) {
     // In the order of urgency.
     if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
     const int64_t timeout_ms =
-        std::min({deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms, repeat_due_ms - now_ms,
-                  searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs});
+        std::min({deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - (now_ms - kClockResolutionMs),
+                  repeat_due_ms - now_ms, searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs});
     context.wait_for_input(queue_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
   }
 }
@@ -139,7 +141,7 @@ void UpcallWorker::submit_segment(const Deferral& deferral, int64_t now_ms) {
 // Returns whether more may be due. Batches keep the results from overflowing the upcall queue.
 bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
-    const std::optional<Deferral> due = held_completions_.pop_due_segment(keys_, now_ms);
+    const std::optional<Deferral> due = held_completions_.pop_due_segment(keys_, now_ms - kClockResolutionMs);
     if (!due) return false;
     submit_segment(*due, now_ms);
   }
