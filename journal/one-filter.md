@@ -5,13 +5,14 @@
 The 15 M SYN/s of [customer-size.md](customer-size.md) took 18 filters and 96 machines. The target is one filter on 12 cores, with 60 M SYN/s
 required and 100 M as the goal, beside 60 Linux servers, 30,000 connections/s and 1 M sessions, all on one machine of 32 vCPUs.
 
-**That is missed.** No run passed at 60 M. The best answered 99.995% of the players in time and 99.7% of the flood, but had a p99 of 40 ms against 20.
+**60 M passed the last three runs, in a row, on an idle Xeon that lost under 2% to its hypervisor. 100 M is missed:** its one run there answered 99.82% of the players and 95.6% of the flood.
+No run before those passed at 60 M. The best answered 99.995% of the players in time and 99.7% of the flood, but had a p99 of 40 ms against 20.
 One run passed at 50 M. At 40 M with the final lab, three of six passed with the default ring: two failed on p99 alone, and one had too few workers.
 Every rate here is one frame per SYN over memif, with emulated RSS and flow rules. No card was measured.
 
 ## Where the time goes
 
-`lab/run lab/scenarios/one-filter.toml --set flood.0.rate_pps=60e6` on the Xeon, with 12 filter workers and 6 memif workers: the best run at that rate.
+`lab/run lab/scenarios/one-filter.toml --set flood.0.rate_pps=60e6` on the Xeon, with 12 filter workers and 6 memif workers: the best run at that rate before the last three.
 The hypervisor withheld 3.1% of the CPU time. Every figure is from its report. Times are net of RTT, and omit no sample.
 
 | Phase | Forged SYNs answered, M/s | Attempt: median; p99, ms | Session request: the same | An attempt's p99 by server: median; 90%; worst | Replies by worker, M/s: least; most | The slowest 1% of attempts |
@@ -98,6 +99,11 @@ Workers are the filter's and the gateway's. "Flood" is the share that healthy fi
 
 | Machine | M SYN/s | Workers | Ring | Verdict | Within 3 s, % | Flood, % | p99: attempts; sessions, ms | Stolen, % |
 |---|---|---|---|---|---|---|---|---|
+| **The final lab, later, on an idle machine** | | | | | | | | |
+| Xeon | 60 | 12, 6 | 8,192 | **passed** | 99.9992 | 99.95 | 14; 11 | 1.9 |
+| Xeon | 60 | 12, 6 | 8,192 | **passed** | 100 | 99.83 | 12; 7.8 | 0.4 |
+| Xeon | 60 | 12, 6 | 8,192 | **passed** | 99.9996 | 99.98 | 12; 7.8 | 0.1 |
+| Xeon | 100 | 12, 8 | 2,048 | failed | 99.82 | 95.6 | 1,007; 20 | 0.4 |
 | **The final lab** | | | | | | | | |
 | Xeon | 40 | 8, 4 | 8,192 | **passed** | 99.9998 | 99.92 | 15; 11 | 4.4 |
 | Xeon | 60 | 12, 6 | 8,192 | failed | 99.995 | 99.74 | 40; 20 | 3.1 |
