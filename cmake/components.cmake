@@ -15,6 +15,17 @@ function(syntick_add_library name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
+# syntick_add_lanes_library(NAME): the same for a directory with avx2.cpp and avx512.cpp.
+function(syntick_add_lanes_library name)
+  syntick_add_library(${name})
+  set_source_files_properties(avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  # GCC 12 warns about the deliberately undefined operand inside its own AVX-512 intrinsics.
+  set_source_files_properties(avx512.cpp PROPERTIES COMPILE_OPTIONS
+    "-mavx512f;-mavx512bw;-mavx512vl;-mavx512dq;$<$<CXX_COMPILER_ID:GNU>:-Wno-uninitialized;-Wno-maybe-uninitialized>")
+  # GCC would otherwise rebuild every vector constant from a general register (journal/lanes.md).
+  target_compile_options(${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mtune-ctrl=^inter_unit_moves_to_vec>)
+endfunction()
+
 # syntick_add_executable(NAME DEPENDENCY...): a program of the directory's sources.
 function(syntick_add_executable name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -92,6 +92,10 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
   const uint64_t lost_count = std::atomic_ref(state_.lost_opening_count).load();
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
+    std::vector<ListedPeer> peers;
+    for (const auto& [owner, peer] : subscriber_.get_peers())
+      peers.push_back({peer.endpoint, peer.state == PeerState::kExpired});
+    publisher_.set_peer_list(std::move(peers));
     const std::vector<Claim> changes = std::exchange(unpublished_claims_, {});
     publisher_.publish_changes(changes, {now_ms, is_accepting && !has_wrong_clock_,
                                          std::max<int64_t>(now_ms + unix_offset_ms, 0), has_route});

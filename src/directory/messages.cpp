@@ -8,7 +8,7 @@
 namespace syntick::directory {
 namespace {
 
-enum MessageType : uint8_t { kHelloType = 1, kClaimsType, kCheckpointType };
+enum MessageType : uint8_t { kHelloType = 1, kClaimsType, kCheckpointType, kPeerListType, kHandshakesType };
 enum ClaimFlag : uint8_t { kClosedClaim = 1, kIpv6Claim = 2 };
 
 constexpr size_t kHeaderSize = 3;
@@ -16,6 +16,7 @@ constexpr size_t kHeaderSize = 3;
 constexpr size_t kHelloSize = 1600;
 constexpr size_t kMinClaimSize = 17;
 constexpr size_t kMaxClaimSize = 41;
+constexpr size_t kMaxPeerListSize = 19 * kOwnerCount;
 constexpr uint64_t kMaxTimeMs = uint64_t{1} << 48;
 
 void append_integer(Bytes& output, uint64_t value, int size) {
@@ -25,6 +26,14 @@ void append_integer(Bytes& output, uint64_t value, int size) {
 void append_address(Bytes& output, const Address& address, size_t size) {
   const auto* end = reinterpret_cast<const uint8_t*>(std::end(address.words));
   output.insert(output.end(), end - size, end);
+}
+
+void append_flow(Bytes& output, uint8_t flags, const Flow& flow) {
+  output.push_back(flags | (flow.is_ipv4() ? 0 : kIpv6Claim));
+  append_address(output, flow.source, flow.is_ipv4() ? 4 : 16);
+  append_address(output, flow.destination, flow.is_ipv4() ? 4 : 16);
+  append_integer(output, flow.source_port, 2);
+  append_integer(output, flow.destination_port, 2);
 }
 
 void append_message(Bytes& output, MessageType type, const auto& append_body) {
@@ -63,6 +72,12 @@ class BodyReader {
   Address take_address(bool is_ipv6) {
     return is_ipv6 ? Address::load_ipv6(take_bytes(16)) : Address::load_ipv4(take_bytes(4));
   }
+  Flow take_flow(bool is_ipv6) {
+    const Flow flow{take_address(is_ipv6), take_address(is_ipv6), take_word(), take_word()};
+    if (is_ipv6 && (flow.source.is_ipv4() || flow.destination.is_ipv4()))
+      throw FeedError(fmt::format("a {} message has an IPv4-mapped address in an IPv6 flow", name_));
+    return flow;
+  }
 
  private:
   std::span<const uint8_t> rest_;
@@ -89,11 +104,7 @@ std::vector<Claim> parse_claims(BodyReader reader) {
   claims.reserve(reader.get_remaining_size() / kMinClaimSize);
   while (!reader.is_done()) {
     const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
-    const bool is_ipv6 = (flags & kIpv6Claim) != 0;
-    const Flow flow{reader.take_address(is_ipv6), reader.take_address(is_ipv6), reader.take_word(),
-                    reader.take_word()};
-    if (is_ipv6 && (flow.source.is_ipv4() || flow.destination.is_ipv4()))
-      throw FeedError("a claims message has an IPv4-mapped address in an IPv6 flow");
+    const Flow flow = reader.take_flow((flags & kIpv6Claim) != 0);
     claims.push_back(
         {flow, (flags & kClosedClaim) != 0, time_ms - static_cast<int64_t>(reader.take_integer(4))});
   }
@@ -106,6 +117,25 @@ Checkpoint parse_checkpoint(BodyReader reader) {
   const Checkpoint checkpoint{time_ms, (flags & 1) != 0, reader.take_time_ms(), (flags & 2) != 0};
   if (!reader.is_done()) throw FeedError("a checkpoint message has more than 17 bytes");
   return checkpoint;
+}
+
+FilterMessage parse_peer_list(BodyReader reader) {
+  std::vector<ListedPeer> peers;
+  while (!reader.is_done()) {
+    const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
+    peers.push_back(
+        {{reader.take_address((flags & kIpv6Claim) != 0), reader.take_word()}, (flags & kClosedClaim) != 0});
+  }
+  return peers;
+}
+
+FilterMessage parse_handshakes(BodyReader reader) {
+  std::vector<LinuxHandshake> handshakes;
+  while (!reader.is_done()) {
+    const bool is_ipv6 = (reader.take_bounded(1, "flags", kIpv6Claim) & kIpv6Claim) != 0;
+    handshakes.push_back({reader.take_flow(is_ipv6), static_cast<uint32_t>(reader.take_integer(4))});
+  }
+  return handshakes;
 }
 
 }  // namespace
@@ -129,12 +159,7 @@ void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms)
     append_message(output, kClaimsType, [&](size_t start) {
       append_integer(output, now_ms, 8);
       for (; claim != claims.end() && output.size() - start + kMaxClaimSize <= kMaxBodySize; ++claim) {
-        const Flow& flow = claim->flow;
-        output.push_back((claim->is_closed ? kClosedClaim : 0) | (flow.is_ipv4() ? 0 : kIpv6Claim));
-        append_address(output, flow.source, flow.is_ipv4() ? 4 : 16);
-        append_address(output, flow.destination, flow.is_ipv4() ? 4 : 16);
-        append_integer(output, flow.source_port, 2);
-        append_integer(output, flow.destination_port, 2);
+        append_flow(output, claim->is_closed ? kClosedClaim : 0, claim->flow);
         append_integer(output, std::clamp<int64_t>(now_ms - claim->open_time_ms, 0, UINT32_MAX), 4);
       }
     });
@@ -147,6 +172,29 @@ void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
     output.push_back((checkpoint.is_accepting ? 1 : 0) | (checkpoint.has_route ? 2 : 0));
     append_integer(output, checkpoint.unix_time_ms, 8);
   });
+}
+
+void append_peer_list(Bytes& output, std::span<const ListedPeer> peers) {
+  append_message(output, kPeerListType, [&](size_t) {
+    for (const auto& [endpoint, is_expired] : peers) {
+      output.push_back((is_expired ? kClosedClaim : 0) | (endpoint.address.is_ipv4() ? 0 : kIpv6Claim));
+      append_address(output, endpoint.address, endpoint.address.is_ipv4() ? 4 : 16);
+      append_integer(output, endpoint.port, 2);
+    }
+  });
+}
+
+void append_handshakes(Bytes& output, std::span<const LinuxHandshake> handshakes) {
+  while (!handshakes.empty()) {
+    const size_t count = std::min(handshakes.size(), kMaxBodySize / kMaxClaimSize);
+    append_message(output, kHandshakesType, [&](size_t) {
+      for (const auto& [flow, sequence] : handshakes.first(count)) {
+        append_flow(output, 0, flow);
+        append_integer(output, sequence, 4);
+      }
+    });
+    handshakes = handshakes.subspan(count);
+  }
 }
 
 void FeedParser::add_input(std::span<const uint8_t> input) {
@@ -163,10 +211,10 @@ std::optional<Message> FeedParser::take_message() {
   if (input.size() < kHeaderSize) return std::nullopt;
   const uint8_t type = input[0];
   const size_t size = load_be16(&input[1]);
-  if (type < kHelloType || type > kCheckpointType)
+  if (type < kHelloType || type > kHandshakesType)
     throw FeedError(fmt::format("a message has the unknown type {}", type));
-  if (size > kMaxBodySize)
-    throw FeedError(fmt::format("a message has {} bytes, above the maximum of {}", size, kMaxBodySize));
+  if (const size_t max_size = type == kPeerListType ? kMaxPeerListSize : kMaxBodySize; size > max_size)
+    throw FeedError(fmt::format("a message has {} bytes, above the maximum of {}", size, max_size));
   if (has_hello_ == (type == kHelloType))
     throw FeedError(has_hello_ ? "the feed has a second hello message"
                                : "the feed starts without a hello message");
@@ -176,6 +224,8 @@ std::optional<Message> FeedParser::take_message() {
   has_hello_ = true;
   if (type == kHelloType) return parse_hello({body, "hello"});
   if (type == kClaimsType) return parse_claims({body, "claims"});
+  if (type == kPeerListType) return parse_peer_list({body, "peer list"});
+  if (type == kHandshakesType) return parse_handshakes({body, "handshakes"});
   return parse_checkpoint({body, "checkpoint"});
 }
 

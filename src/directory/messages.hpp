@@ -42,13 +42,34 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
-using Message = std::variant<Hello, std::vector<Claim>, Checkpoint>;
+// A server in the publisher's list of peers.
+struct ListedPeer {
+  Endpoint endpoint;
+  bool is_expired;
+
+  bool operator==(const ListedPeer&) const = default;
+};
+
+// A handshake that has kept Linux's own sequence number, so that no filter can validate its completion.
+struct LinuxHandshake {
+  Flow flow;          // from the client
+  uint32_t sequence;  // that the SYN-ACK acknowledges
+
+  bool operator==(const LinuxHandshake&) const = default;
+};
+
+// Only filters use these.
+using FilterMessage = std::variant<std::vector<ListedPeer>, std::vector<LinuxHandshake>>;
+using Message = std::variant<Hello, std::vector<Claim>, Checkpoint, FilterMessage>;
 using Bytes = std::vector<uint8_t>;
 
 void append_hello(Bytes& output, const Hello& hello);
 // As many messages as the claims need. An age beyond 49 days is cut to that.
 void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms);
 void append_checkpoint(Bytes& output, const Checkpoint& checkpoint);
+// One message, which replaces the previous list.
+void append_peer_list(Bytes& output, std::span<const ListedPeer> peers);
+void append_handshakes(Bytes& output, std::span<const LinuxHandshake> handshakes);
 
 // Splits one connection's stream into messages.
 class FeedParser {

@@ -34,6 +34,12 @@ void FeedPublisher::set_identity(ServerId server_id, const SipKey& tunnel_key) {
   std::erase_if(subscribers_, [&](const auto& item) { return !handshake_ids_.contains(item.first); });
 }
 
+void FeedPublisher::set_peer_list(std::vector<ListedPeer> peers) {
+  if (peers == peer_list_) return;
+  peer_list_ = std::move(peers);
+  append_peer_list(filter_messages_, peer_list_);
+}
+
 bool FeedPublisher::handle_sockets(int64_t now_ms) {
   const std::vector<uint64_t> ids = poller_.list_ready_ids();
   for (const uint64_t id : ids) {
@@ -48,7 +54,7 @@ bool FeedPublisher::handle_sockets(int64_t now_ms) {
 
 void FeedPublisher::publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint) {
   is_accepting_ = checkpoint.is_accepting;
-  const auto chunk = std::make_shared<Bytes>();
+  const auto chunk = std::make_shared<Bytes>(std::exchange(filter_messages_, {}));
   append_claims(*chunk, changes, checkpoint.time_ms);
   append_checkpoint(*chunk, checkpoint);
   if (history_.size() >= kMaxHistoryLength) history_.clear();
@@ -113,6 +119,7 @@ void FeedPublisher::queue_snapshot(Subscriber& subscriber, int64_t now_ms) {
   append_hello(*hello, {now_ms, get_local_endpoint(socket), get_path_mtu(socket), tunnel_key_, server_id_});
   if (history_.empty()) {
     const auto snapshot = std::make_shared<Bytes>();
+    append_peer_list(*snapshot, peer_list_);
     append_claims(*snapshot, list_claims_(), now_ms);
     history_.push_back(snapshot);
   }

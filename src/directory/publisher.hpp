@@ -19,6 +19,11 @@ class FeedPublisher {
   void set_listener(FileDescriptor listener);
   // Subscribers learn a change by reconnecting.
   void set_identity(ServerId server_id, const SipKey& tunnel_key);
+  // Both go out with the next changes.
+  void set_peer_list(std::vector<ListedPeer> peers);
+  void add_handshakes(std::span<const LinuxHandshake> handshakes) {
+    append_handshakes(filter_messages_, handshakes);
+  }
 
   // Returns false if no socket was ready.
   bool handle_sockets(int64_t now_ms);
@@ -56,6 +61,8 @@ class FeedPublisher {
   std::map<uint64_t, int64_t> handshake_ids_;  // with the start time; the oldest has the lowest id
   uint64_t last_id_ = 0;
   std::vector<Chunk> history_;  // a recent snapshot and the changes since, for subscribers that come together
+  std::vector<ListedPeer> peer_list_;
+  Bytes filter_messages_;
   uint64_t refusal_count_ = 0;
 };
 

@@ -84,8 +84,10 @@ void SessionTable::apply_requests(int64_t now_ms) {
       const Owner owner = get_owner(entry);
       if (!owners[owner]) continue;
       // A restarted process has forgotten its closed sessions, but its BPF maps still know their replays.
-      if (to_close_[owner] && (entry & kUnconfirmedFlag) != 0)
+      if (to_close_[owner] && (entry & kUnconfirmedFlag) != 0) {
+        if (keeps_all_owners_ && (entry & kClosedFlag) == 0) entry = replace_age(entry, 0, now_ms);
         entry = (entry & ~(kUnconfirmedFlag | kMovedFlag)) | kClosedFlag;
+      }
       if (to_mark_[owner]) entry |= kUnconfirmedFlag;
       write_entry(slot, to_remove_[owner] || is_expired(entry, now_ms) ? 0 : entry);
     }
@@ -133,6 +135,7 @@ Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
 }
 
 bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, int64_t now_ms) {
+  if (keeps_all_owners_) return store_shared_claim(owner, claim.is_closed, fingerprint, now_ms);
   Entry entry =
       replace_age(fingerprint >> kTagShift << kTagShift | (claim.is_closed ? kClosedFlag : 0) | owner,
                   now_ms / 1000 - claim.open_time_ms / 1000, now_ms);
@@ -152,6 +155,32 @@ bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerp
     if (excess_age_s > 0 || (excess_age_s == 0 && loses_tie) || is_expired(entry, now_ms)) return true;
   }
   write_entry(*slot, is_expired(entry, now_ms) ? 0 : entry);
+  return true;
+}
+
+bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fingerprint, int64_t now_ms) {
+  // A client that opens one tuple on many servers must not fill its two buckets.
+  constexpr uint32_t kMaxOwnerCount = 4;
+  const uint32_t first_index = fingerprint & get_mask();
+  Entry* own_slot = nullptr;
+  Entry* closed_slot = nullptr;
+  uint32_t owner_count = 0;
+  for (const uint32_t index : {first_index, get_other_bucket_index(first_index, fingerprint)}) {
+    for (Entry& slot : buckets_[index].entries) {
+      const Entry entry = load_entry(slot);
+      if ((entry ^ fingerprint) >> kTagShift != 0 || get_owner(entry) == kNoOwner) continue;
+      ++owner_count;
+      if (get_owner(entry) == owner) own_slot = &slot;
+      if ((entry & kClosedFlag) != 0) closed_slot = &slot;
+    }
+  }
+  Entry* slot = own_slot != nullptr ? own_slot : closed_slot;
+  if (slot == nullptr && owner_count >= kMaxOwnerCount) return true;
+  if (slot == nullptr) slot = allocate_slot(fingerprint);
+  if (slot == nullptr) return false;
+  write_entry(
+      *slot,
+      replace_age(fingerprint >> kTagShift << kTagShift | (is_closed ? kClosedFlag : 0) | owner, 0, now_ms));
   return true;
 }
 

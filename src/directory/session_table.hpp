@@ -22,6 +22,10 @@ class SessionTable {
   // For how long after its opening a closed session stays, so that a replay reaches the server that knows it.
   void set_retention_ms(int64_t retention_ms) { retention_s_ = retention_ms / 1000 + 1; }
 
+  // For a filter, which asks only whether any server has a session: each owner of a flow gets an entry, so
+  // that no order of claims can lose one, and the retention counts from a session's end.
+  void keep_all_owners() { keeps_all_owners_ = true; }
+
   // Of two owners' claims on a flow, the newer stays, or within a second the last that is a peer's. Returns
   // false if the table had no room for one.
   bool store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms);
@@ -57,6 +61,7 @@ class SessionTable {
   Entry* find_slot(uint64_t fingerprint) const;
   Entry* allocate_slot(uint64_t fingerprint);
   bool store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, int64_t now_ms);
+  bool store_shared_claim(Owner owner, bool is_closed, uint64_t fingerprint, int64_t now_ms);
   void write_entry(Entry& slot, Entry entry);
   void count_entry(Entry entry, int change);
   bool is_expired(Entry entry, int64_t now_ms) const;
@@ -64,6 +69,7 @@ class SessionTable {
   std::span<Bucket> buckets_;
   SipKey key_;
   int64_t retention_s_ = INT32_MAX;
+  bool keeps_all_owners_ = false;
   Counts counts_[kOwnerCount];
   std::bitset<kOwnerCount> to_mark_, to_close_, to_remove_;
   size_t sweep_index_ = 0;

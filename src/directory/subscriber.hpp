@@ -52,6 +52,9 @@ class FeedSubscriber {
   // At most kMaxPeerCount. A peer that stays keeps its index, and the others' entries are removed.
   void set_peers(std::span<const Endpoint> endpoints, int64_t now_ms);
   void set_owner_timeout_ms(int64_t timeout_ms) { owner_timeout_ms_ = timeout_ms; }
+  void set_filter_handler(std::function<void(Owner, FilterMessage&)> handle_message) {
+    handle_filter_message_ = std::move(handle_message);
+  }
 
   // Returns false if no socket was ready.
   bool handle_sockets();
@@ -91,11 +94,15 @@ class FeedSubscriber {
   void apply_message(Owner owner, const Hello& hello, int64_t now_ms);
   void apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms);
   void apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms);
+  void apply_message(Owner owner, FilterMessage& message, int64_t /*now_ms*/) const {
+    if (handle_filter_message_) handle_filter_message_(owner, message);
+  }
   void close_connection(Owner owner, std::string error);
 
   const TlsContext& tls_;
   SessionTable& table_;
   std::function<int64_t()> read_clock_ms_;
+  std::function<void(Owner, FilterMessage&)> handle_filter_message_;
   Poller poller_;
   int64_t owner_timeout_ms_ = INT64_MAX;
   std::map<Owner, Peer> peers_;

@@ -31,18 +31,27 @@ struct Bucket {
   Entry entries[8];
 };
 
+// For one flow, or for several on vector lanes. `join_addresses(index)` returns that word of the source and,
+// above it, of the destination.
+template <class Wide, class Joiner>
+SYNTICK_INLINE Wide hash_flow_words(const SipKey& key, const Joiner& join_addresses, const Wide& ports,
+                                    bool is_ipv4) {
+  SipHasher<Wide> hasher(key);
+  hasher.add_word(join_addresses(3));
+  hasher.add_word(ports);
+  if (is_ipv4) return hasher.finish_hash(16);
+  repeat_step<Wide, 3>([&](int index)
+                           __attribute__((always_inline)) { hasher.add_word(join_addresses(index)); });
+  return hasher.finish_hash(40);
+}
+
 // `flow` is from the client. The key is secret, so that no client can aim at a bucket or at another's entry.
 SYNTICK_INLINE uint64_t compute_fingerprint(const SipKey& key, const Flow& flow) {
-  const auto join_words = [](uint64_t low, uint64_t high)
-                              __attribute__((always_inline)) { return low | high << 32; };
-  SipHasher<uint64_t> hasher(key);
-  hasher.add_word(join_words(flow.source.words[3], flow.destination.words[3]));
-  hasher.add_word(join_words(flow.source_port, flow.destination_port));
-  if (flow.is_ipv4()) return hasher.finish_hash(16);
-  SYNTICK_UNROLL
-  for (int index = 0; index < 3; ++index)
-    hasher.add_word(join_words(flow.source.words[index], flow.destination.words[index]));
-  return hasher.finish_hash(40);
+  const auto join_addresses = [&](int index) __attribute__((always_inline)) {
+    return flow.source.words[index] | uint64_t{flow.destination.words[index]} << 32;
+  };
+  return hash_flow_words(key, join_addresses, flow.source_port | uint64_t{flow.destination_port} << 32,
+                         flow.is_ipv4());
 }
 
 // A table has a multiple of this many buckets.

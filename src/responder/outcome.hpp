@@ -27,6 +27,7 @@ enum class Outcome : uint8_t {
   kBadFragment,
   kBadSource,
   kSynAck,       // a service only accepts connections, so it expects none
+  kScreened,     // a kSegment of no known session or handshake, in a flood of such segments
   kMssTooSmall,  // like kSmallMss, but beyond the rate at which a filter passes them
   kShed,         // a SYN beyond the reply budget
 };
@@ -34,9 +35,10 @@ inline constexpr uint32_t kOutcomeCount = static_cast<uint32_t>(Outcome::kShed) 
 
 // The metric label and `explain` reason of each Outcome.
 inline constexpr const char* kOutcomeNames[kOutcomeCount] = {
-    "syn_answered", "other_traffic", "segment",       "fragment",       "no_keyring",    "small_mss",
-    "standby",      "truncated",     "bad_ip_header", "bad_tcp_header", "bad_options",   "bad_checksum",
-    "bad_flags",    "bad_fragment",  "bad_source",    "syn_ack",        "mss_too_small", "shed"};
+    "syn_answered", "other_traffic", "segment",       "fragment",      "no_keyring",
+    "small_mss",    "standby",       "truncated",     "bad_ip_header", "bad_tcp_header",
+    "bad_options",  "bad_checksum",  "bad_flags",     "bad_fragment",  "bad_source",
+    "syn_ack",      "screened",      "mss_too_small", "shed"};
 
 SYNTICK_INLINE constexpr Verdict get_verdict(Outcome outcome) {
   if (outcome == Outcome::kSynAnswered) return Verdict::kReply;
