@@ -25,7 +25,8 @@ void run_reflector(const std::string& device, int cpu, uint16_t ring_size) {
     PrefetchQueue prefetches;
     IdlePolicy idle_policy;
     for (const int64_t end_ns = get_monotonic_ns() + kMaxDurationNs;;) {
-      const std::span<rte_mbuf*> frames = queue.receive_batch(prefetches);
+      FrameQueue::Batch& batch = queue.receive_batch(prefetches);
+      const std::span frames(batch.frames, batch.count);
       idle_policy.count_frames(frames.size());
       if (frames.empty()) {
         const int64_t now_ns = get_monotonic_ns();
@@ -33,9 +34,9 @@ void run_reflector(const std::string& device, int cpu, uint16_t ring_size) {
         std::this_thread::sleep_for(std::chrono::nanoseconds(idle_policy.get_sleep_ns(now_ns)));
         continue;
       }
-      for (rte_mbuf* frame : frames) {
-        prefetches.prefetch_frames<false>(1);
-        address_to_sender(get_frame_data(frame));
+      for (size_t index = 0; index < frames.size(); ++index) {
+        if (index % PrefetchQueue::kStepSize == 0) prefetches.prefetch_step<false>();
+        address_to_sender(const_cast<uint8_t*>(batch.payloads[index].data) - kEthernetHeaderSize);
       }
       queue.transmit_frames(frames, prefetches);
     }

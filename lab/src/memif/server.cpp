@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <stdexcept>
@@ -62,8 +63,13 @@ std::shared_ptr<void> map_region(int descriptor, size_t size) {
   const std::shared_ptr<void> owner(reservation, [=](void* address) { munmap(address, reserved_size); });
   size_t space = reserved_size;
   void* region = mmap(std::align(kHugePageSize, size, reservation, space), size, PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_FIXED | MAP_POPULATE, descriptor, 0);
+                      MAP_SHARED | MAP_FIXED, descriptor, 0);
   check_system_call(region == MAP_FAILED ? -1 : 0, "cannot map a memif region of {} bytes", size);
+  // Only the parts in use: a DPDK client's file has large holes.
+  for (off_t start = 0, end = 0; (start = lseek(descriptor, end, SEEK_DATA)) >= 0;) {
+    end = lseek(descriptor, start, SEEK_HOLE);
+    madvise(static_cast<char*>(region) + start, end - start, MADV_POPULATE_WRITE);
+  }
   return {owner, region};
 }
 

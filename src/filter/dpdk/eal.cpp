@@ -6,12 +6,14 @@
 #include <rte_mbuf.h>
 #include <rte_memzone.h>
 #include <sched.h>
+#include <sys/mman.h>
 
 #include <bit>
 #include <stdexcept>
 
 #include <fmt/format.h>
 
+#include "base/huge_pages.hpp"
 #include "base/system_call.hpp"
 #include "packet/ethernet.hpp"
 
@@ -29,6 +31,34 @@ uint32_t get_buffer_size(uint32_t mtu) {
   return RTE_PKTMBUF_HEADROOM + std::bit_ceil(frame_size);
 }
 
+// The size of an rte_fbarray: its elements, and a bit for each.
+uint64_t get_array_size(uint64_t count, uint64_t element_size) {
+  return RTE_ALIGN_CEIL(count * element_size + (1 + (count + 63) / 64) * sizeof(uint64_t), kPageSize);
+}
+
+// Without hugepages, the EAL's memory is a shared file, which has transparent huge pages only at an address
+// that is aligned to them. That address follows two arrays, one of which grows with the memory. So this adds
+// up to 0.7 GiB, which is never touched.
+uint64_t align_memory_size(uint64_t size_mib) {
+  constexpr uint64_t kMemzoneCount = 2560;
+  const uint64_t memzones_size = get_array_size(kMemzoneCount, sizeof(rte_memzone));
+  while ((memzones_size + get_array_size((size_mib << 20) / kPageSize, sizeof(rte_memseg))) % kHugePageSize !=
+         0)
+    ++size_mib;
+  return size_mib;
+}
+
+// A ring's mbufs span more small pages than the TLB holds (journal/dpdk-speed.md). Only a hint.
+void collapse_pages(const rte_memzone& zone) {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 lacks
+  char* const start = static_cast<char*>(zone.addr);
+  for (char* page = RTE_PTR_ALIGN_FLOOR(start, kHugePageSize); page < start + zone.len;
+       page += kHugePageSize) {
+    madvise(page, kPageSize, MADV_POPULATE_WRITE);  // Linux collapses no empty range
+    madvise(page, kHugePageSize, kCollapse);
+  }
+}
+
 std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t pool_size) {
   std::vector<std::string> arguments = {"syntick-dpdk", "--no-telemetry", "--log-level=lib.eal:notice",
                                         fmt::format("--lcores=0@{}", sched_getcpu())};
@@ -41,8 +71,11 @@ std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t po
   if (config.needs_hugepages()) {
     arguments.emplace_back("--in-memory");  // needs no hugetlbfs mount, and leaves no file after a crash
   } else {
+    const uint64_t size_mib = (kBaseMemorySize + pool_size) >> 20;
+    // The IOMMU of a card would pin the added memory.
     arguments.insert(arguments.end(),
-                     {"--no-huge", "--no-shconf", "-m", std::to_string((kBaseMemorySize + pool_size) >> 20)});
+                     {"--no-huge", "--no-shconf", "-m",
+                      std::to_string(config.device.is_virtual() ? align_memory_size(size_mib) : size_mib)});
   }
   arguments.insert(arguments.end(), config.extra_options.begin(), config.extra_options.end());
   return arguments;
@@ -60,6 +93,7 @@ rte_mempool* create_packed_pool(const std::string& name, const PoolConfig& confi
   const size_t size = size_t{pool->size + 1} * (pool->header_size + pool->elt_size + pool->trailer_size);
   const rte_memzone* zone = rte_memzone_reserve_aligned(name.c_str(), size, SOCKET_ID_ANY, 0, kPageSize);
   if (zone == nullptr) return nullptr;
+  collapse_pages(*zone);
   check_dpdk_result(
       rte_mempool_populate_iova(pool, static_cast<char*>(zone->addr), zone->iova, size, nullptr, nullptr),
       "populate the mempool " + name);

@@ -9,7 +9,7 @@
 #include <span>
 
 #include "filter/dpdk/port.hpp"
-#include "responder/lanes/prefetch_queue.hpp"
+#include "filter/dpdk/refill_log.hpp"
 
 namespace syntick {
 
@@ -27,29 +27,35 @@ class FrameQueue {
   static constexpr uint32_t kBatchSize = 256;
   static constexpr uint32_t kMaxHeldFrameCount = 2 * kBatchSize;
 
-  FrameQueue(const DpdkPort& port, PortQueue queue) : port_id_(port.get_id()), queue_(queue) {}
+  struct Batch {
+    rte_mbuf* frames[kBatchSize];
+    // What follows each frame's first kEthernetHeaderSize bytes. A runt's size is negative.
+    PacketView payloads[kBatchSize + PrefetchQueue::kStepSize];
+    uint32_t count = 0;
+  };
 
-  // The caller owns the frames, and may reorder the array until the next call. Sets `prefetches` to the
-  // memory that the next batch will need.
-  std::span<rte_mbuf*> receive_batch(PrefetchQueue& prefetches);
+  FrameQueue(const DpdkPort& port, PortQueue queue)
+      : port_id_(port.get_id()),
+        queue_(queue),
+        refill_log_(port.get_pool(queue.index), port.get_receive_ring_size(), kBatchSize) {}
+
+  // The caller owns the frames, and may change the batch until the next call. Its last payload repeats up to
+  // a multiple of PrefetchQueue::kStepSize. Sets `prefetches` to the memory that the next batches will need.
+  Batch& receive_batch(PrefetchQueue& prefetches);
   // Finishes `prefetches`. Frees the frames for which the ring has no room, and returns their number.
   uint32_t transmit_frames(std::span<rte_mbuf*> frames, PrefetchQueue& prefetches);
 
   QueueRole get_role() const { return queue_.role; }
 
  private:
-  struct Batch {
-    rte_mbuf* frames[kBatchSize];
-    uint32_t count = 0;
-  };
-
   void fill_batch(Batch& batch, PrefetchQueue& prefetches);
 
   uint16_t port_id_;
   PortQueue queue_;
+  RefillLog refill_log_;
   uint32_t next_index_ = 0;  // in `batches_`
   Batch batches_[2]{};
-  const uint8_t* prefetch_addresses_[kBatchSize]{};
+  const void* prefetch_addresses_[kBatchSize + PrefetchQueue::kStepSize]{};
 };
 
 }  // namespace syntick

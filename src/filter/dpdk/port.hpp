@@ -36,6 +36,8 @@ class DpdkPort {
   uint16_t get_id() const { return id_; }
   const QueueLayout& get_layout() const { return config_.layout; }
   uint32_t get_mtu() const { return config_.mtu; }
+  uint16_t get_receive_ring_size() const { return receive_ring_size_; }
+  rte_mempool* get_pool(uint16_t queue_index) const { return pools_.at(queue_index); }
   std::string get_driver_name() const { return device_.driver_name; }
   // Null if the layout is not steered, or if a memif peer steers.
   FlowRules* get_flow_rules() { return flow_rules_ ? &*flow_rules_ : nullptr; }
@@ -53,6 +55,7 @@ class DpdkPort {
   std::string name_;
   PortConfig config_;
   uint16_t id_ = 0;
+  uint16_t receive_ring_size_ = 0;
   rte_eth_dev_info device_{};
   std::vector<rte_mempool*> pools_;
   std::optional<FlowRules> flow_rules_;

@@ -1,7 +1,11 @@
 #include "filter/dpdk/worker.hpp"
 
+#include <algorithm>
+#include <array>
 #include <bit>
+#include <cstddef>
 #include <cstring>
+#include <numeric>
 
 #include "cookie/syn_ack.hpp"
 #include "filter/dpdk/idle_policy.hpp"
@@ -10,48 +14,82 @@
 namespace syntick {
 namespace {
 
-// Each pass over a batch prefetches a part of the next one, because a burst of prefetches stalls the loads.
-constexpr size_t kPrefetchInterval = 4;
+// In the passes before and after the lanes.
+constexpr uint32_t kFramesPerPrefetchStep = 16;
 
-// The offset of the IP header, or 0 if the frame is not an IP packet for `mac_address`. Has no branch on the
-// address family, which an attacker would vary.
-SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, uint32_t size, MacAddress mac_address) {
-  constexpr uint32_t kTypeAndVersionMask = to_wire(0xffff'f000);
-  const uint32_t type_and_version = load_raw<uint32_t>(frame + 2 * kMacAddressSize) & kTypeAndVersionMask;
-  const uint32_t mismatch = get_min(type_and_version ^ to_wire(kEtherTypeIpv4 << 16 | 0x4000U),
-                                    type_and_version ^ to_wire(uint32_t{kEtherTypeIpv6} << 16 | 0x6000U));
-  if ((load_raw<uint64_t>(frame) ^ static_cast<uint64_t>(mac_address)) << 16 != 0) [[unlikely]]
-    return 0;
-  if (mismatch == 0 && size > kMaxLinkHeaderSize) [[likely]]
-    return kEthernetHeaderSize;
-  return find_ip_header(frame, frame + size);
+// A set of a batch's frames.
+struct FrameBits {
+  uint64_t words[FrameQueue::kBatchSize / 64]{};
+
+  void add_frame(uint32_t index) { words[index / 64] |= uint64_t{1} << index % 64; }
+  // In their order of arrival.
+  template <class Visitor>
+  SYNTICK_INLINE void visit_frames(Visitor visit) const {
+    for (uint32_t index = 0; index < std::size(words); ++index) visit_bits(words[index], 64 * index, visit);
+  }
+};
+
+// One bit for each of a few frames.
+struct FamilyBits {
+  uint64_t ipv4 = 0;
+  uint64_t ipv6 = 0;
+};
+
+// Finds, among the frames of four `payloads`, the untagged IP packets for `mac_address`.
+SYNTICK_INLINE FamilyBits find_untagged_packets(const PacketView* payloads, MacAddress mac_address) {
+  using Words = int32_t __attribute__((vector_size(16)));
+  const auto load_header = [&](int index) {
+    return _mm_loadu_ps(reinterpret_cast<const float*>(payloads[index].data - kEthernetHeaderSize));
+  };
+  __m128 words[] = {load_header(0), load_header(1), load_header(2), load_header(3)};
+  _MM_TRANSPOSE4_PS(words[0], words[1], words[2], words[3]);
+  const auto* views = reinterpret_cast<const float*>(payloads);
+  const __m128 sizes = _mm_movelh_ps(_mm_unpackhi_ps(_mm_loadu_ps(views), _mm_loadu_ps(views + 4)),
+                                     _mm_unpackhi_ps(_mm_loadu_ps(views + 8), _mm_loadu_ps(views + 12)));
+  static_assert(offsetof(PacketView, size) == 8 && sizeof(PacketView) == 16);
+  const auto address = static_cast<uint64_t>(mac_address);
+  const Words is_own = (Words(words[0]) == static_cast<int32_t>(address)) &
+                       ((Words(words[1]) & 0xffff) == static_cast<int32_t>(address >> 32)) &
+                       (Words(sizes) > int32_t{kMaxLinkHeaderSize - kEthernetHeaderSize});
+  const Words type_and_version = Words(words[3]) & is_own & static_cast<int32_t>(to_wire(0xffff'f000));
+  const auto find_family = [&](uint32_t type, uint32_t version) -> uint64_t {
+    return _mm_movemask_ps(
+        __m128(type_and_version == static_cast<int32_t>(to_wire(type << 16 | version << 12))));
+  };
+  return {find_family(kEtherTypeIpv4, 4), find_family(kEtherTypeIpv6, 6)};
 }
+
+constexpr auto kAscendingIndexes = [] {
+  std::array<uint8_t, FrameQueue::kBatchSize> indexes{};
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}();
 
 }  // namespace
 
-// The packets of each address family are filtered apart, which fills the vector lanes.
+// The packets of each address family are filtered apart, which fills the vector lanes, and in any order.
 struct DpdkWorker::Batch {
-  Batch(std::span<rte_mbuf*> received_frames, QueueRole queue_role)
-      : frames(received_frames), role(queue_role) {}
+  explicit Batch(FrameQueue::Batch& received)
+      : frames(received.frames, received.count), ipv4_packets(received.payloads) {}
 
   // The passed frames in their order of arrival, and then the replies, which a full transmit ring thus drops
   // first.
   std::span<rte_mbuf*> list_output() {
-    uint32_t first = kBatchSize;
-    for (const uint64_t bits : passed_bits) first -= std::popcount(bits);
-    for (uint32_t chunk = 0, end = first; end != kBatchSize; ++chunk)
-      visit_bits(passed_bits[chunk], 64 * chunk, [&](uint32_t index) { output[end++] = frames[index]; });
+    const uint32_t first = kBatchSize - passed_count;
+    passed.visit_frames([&, end = first](uint32_t index) mutable { output[end++] = frames[index]; });
     return {output + first, output + output_end};
   }
 
   std::span<rte_mbuf*> frames;
-  QueueRole role;
-  // These two have IPv4 from index 0, and IPv6 from kBatchSize.
-  PacketView packets[2 * kBatchSize];
-  uint16_t frame_indexes[2 * kBatchSize];
-  size_t packet_counts[2]{};                // indexed by is_ipv4
-  uint64_t passed_bits[kBatchSize / 64]{};  // indexed like `frames`
-  rte_mbuf* output[2 * kBatchSize];         // replies from kBatchSize
+  PacketView* ipv4_packets;  // in the received batch's own array, so that most need not move
+  PacketView ipv6_packets[kBatchSize];
+  // These two are indexed by is_ipv4.
+  std::array<uint8_t, kBatchSize> frame_indexes[2];
+  size_t packet_counts[2]{};
+  FrameBits for_host;
+  FrameBits passed;
+  uint32_t passed_count = 0;
+  rte_mbuf* output[2 * kBatchSize];  // replies from kBatchSize
   uint32_t output_end = kBatchSize;
   rte_mbuf* dropped[kBatchSize];
   uint32_t dropped_count = 0;
@@ -86,18 +124,19 @@ void DpdkWorker::run_loop(WorkerContext& context) {
 }
 
 uint32_t DpdkWorker::serve_queue(FrameQueue& queue) {
-  const std::span<rte_mbuf*> frames = queue.receive_batch(prefetch_queue_);
-  const auto count = static_cast<uint32_t>(frames.size());
+  FrameQueue::Batch& received = queue.receive_batch(prefetch_queue_);
+  const uint32_t count = received.count;
   if (count == 0) return 0;
   counters_.received_frames.add(count);
   counters_.batches.add();
   // A full ring drops SYNs for free, whereas shedding one costs half of answering it.
   filter_.update_load(get_monotonic_ns(), {});
   const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
-  Batch batch(frames, queue.get_role());
+  Batch batch(received);
   sort_frames(batch);
   filter_packets<true>(batch, keys);
   filter_packets<false>(batch, keys);
+  batch.for_host.visit_frames([&](uint32_t index) { pass_to_host(batch.frames[index], queue.get_role()); });
   transmit_frames(queue, batch.list_output());
   if (batch.dropped_count != 0) rte_pktmbuf_free_bulk(batch.dropped, batch.dropped_count);
   return count;
@@ -112,64 +151,97 @@ uint32_t DpdkWorker::transmit_host_frames() {
 }
 
 void DpdkWorker::sort_frames(Batch& batch) {
-  const std::span<rte_mbuf*> frames = batch.frames;
+  PacketView* const packets = batch.ipv4_packets;
+  const auto count = static_cast<uint32_t>(batch.frames.size());
   const MacAddress mac_address = mac_address_;
-  size_t ipv4_end = 0;
-  size_t ipv6_end = kBatchSize;
-  for (size_t frame_index = 0; frame_index < frames.size(); ++frame_index) {
-    rte_mbuf* frame = frames[frame_index];
-    const uint8_t* data = get_frame_data(frame);
-    const uint32_t size = frame->data_len;
-    if (frame_index % kPrefetchInterval == 0) prefetch_queue_.prefetch_frames(1);
-    const uint32_t ip_offset = find_own_packet(data, size, mac_address);
-    if (ip_offset == 0) [[unlikely]] {
-      pass_to_host(frame, batch.role);
-      continue;
+  uint8_t gaps[kBatchSize];  // the ascending indexes of the frames that are not IPv4
+  uint32_t gap_count = 0;
+  uint32_t ipv6_count = 0;
+  for (uint32_t first = 0; first < count; first += 64) {
+    FamilyBits bits;
+    for (uint32_t end = RTE_ALIGN_CEIL(std::min(count - first, 64U), 4); end != 0; end -= 4) {
+      if (end % kFramesPerPrefetchStep == 0) prefetch_queue_.prefetch_step();
+      const FamilyBits found = find_untagged_packets(packets + first + end - 4, mac_address);
+      bits = {bits.ipv4 << 4 | found.ipv4, bits.ipv6 << 4 | found.ipv6};
     }
-    // Has no branch on the family.
-    const size_t is_ipv6 = data[ip_offset] >> 5 & 1;
-    const size_t index = ipv4_end ^ ((ipv4_end ^ ipv6_end) & (0 - is_ipv6));
-    ipv6_end += is_ipv6;
-    ipv4_end += is_ipv6 ^ 1;
-    batch.frame_indexes[index] = frame_index;
-    batch.packets[index] = {data + ip_offset, size - ip_offset};
+    const uint64_t all = get_chunk_mask(first, count);
+    visit_bits(all & ~(bits.ipv4 | bits.ipv6), first, [&](uint32_t index) {
+      if (!find_tagged_packet(batch.frames[index], packets[index])) return batch.for_host.add_frame(index);
+      (packets[index].data[0] >> 4 == 4 ? bits.ipv4 : bits.ipv6) |= uint64_t{1} << (index - first);
+    });
+    visit_bits(all & ~bits.ipv4, first, [&](uint32_t index) {
+      gaps[gap_count++] = index;
+      batch.ipv6_packets[ipv6_count] = packets[index];
+      batch.frame_indexes[false][ipv6_count] = index;
+      ipv6_count += bits.ipv6 >> (index - first) & 1;
+    });
   }
-  batch.packet_counts[true] = ipv4_end;
-  batch.packet_counts[false] = ipv6_end - kBatchSize;
+  batch.packet_counts[false] = ipv6_count;
+  batch.packet_counts[true] = count - gap_count;
+  if (gap_count == count) return;
+  // From the last gap to the first, the array's last packet fills it.
+  auto& indexes = batch.frame_indexes[true] = kAscendingIndexes;
+  for (uint32_t last = count - 1; gap_count != 0; --last) {
+    const uint32_t gap = gaps[--gap_count];
+    packets[gap] = packets[last];
+    indexes[gap] = indexes[last];
+  }
+}
+
+bool DpdkWorker::find_tagged_packet(rte_mbuf* frame, PacketView& packet) const {
+  const uint8_t* data = get_frame_data(frame);
+  const uint32_t offset = find_ip_header(data, data + frame->data_len);
+  packet = {data + offset, frame->data_len - offset};
+  return offset != 0 && load_mac_address(data) == mac_address_;
 }
 
 template <bool kIsIpv4>
 void DpdkWorker::filter_packets(Batch& batch, const LiveKeys& keys) {
-  constexpr size_t kFirst = kIsIpv4 ? 0 : kBatchSize;
-  const std::span packets(batch.packets + kFirst, batch.packet_counts[kIsIpv4]);
+  const std::span packets(kIsIpv4 ? batch.ipv4_packets : batch.ipv6_packets, batch.packet_counts[kIsIpv4]);
   if (packets.empty()) return;
-  const uint16_t* frame_indexes = batch.frame_indexes + kFirst;
+  const uint8_t* frame_indexes = batch.frame_indexes[kIsIpv4].data();
   rte_mbuf* const* frames = batch.frames.data();
   const BatchResult& result = filter_.process_batch(packets, keys);
   for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
     const Outcome outcome = result.outcomes[index];
     const uint16_t frame_index = frame_indexes[index];
     if (outcome == Outcome::kOtherTraffic && !is_for_service(packets[index])) {
-      pass_to_host(frames[frame_index], batch.role);
+      batch.for_host.add_frame(frame_index);
     } else if (get_verdict(outcome) == Verdict::kPass) {
       address_to_sender(get_frame_data(frames[frame_index]));
-      batch.passed_bits[frame_index / 64] |= uint64_t{1} << frame_index % 64;
+      batch.passed.add_frame(frame_index);
+      ++batch.passed_count;
     } else {
       batch.dropped[batch.dropped_count++] = frames[frame_index];
     }
   }
   rte_mbuf** output_end = batch.output + batch.output_end;
-  visit_outcomes(result.outcomes, packets.size(), Outcome::kSynAnswered, [&](size_t index) {
+  const auto write_reply = [&](size_t index) __attribute__((always_inline)) {
     constexpr size_t kCopySize = (sizeof(SynAck<uint32_t, kIsIpv4>::words) + 15) / 16 * 16;
     rte_mbuf* frame = frames[frame_indexes[index]];
-    uint8_t* data = get_frame_data(frame);
-    const auto ip_offset = static_cast<uint32_t>(packets[index].data - data);
-    frame->pkt_len = frame->data_len = ip_offset + result.reply_sizes[index];
-    address_to_sender(data);
-    if (index % kPrefetchInterval == 0) prefetch_queue_.prefetch_frames(1);
-    std::memcpy(data + ip_offset, result.replies[index], kCopySize);
+    auto* packet = const_cast<uint8_t*>(packets[index].data);
+    const size_t link_header_size = frame->data_len - packets[index].size;
+    frame->pkt_len = frame->data_len = link_header_size + result.reply_sizes[index];
+    address_to_sender(packet - link_header_size);
+    std::memcpy(packet, result.replies[index], kCopySize);
     *output_end++ = frame;
-  });
+  };
+  // A flood's SYNs come in runs, which need no test for each.
+  constexpr size_t kRunSize = kFramesPerPrefetchStep;
+  static_assert(kRunSize == 16);
+  for (uint32_t first = 0; first < packets.size(); first += kMaxChunkSize) {
+    uint64_t bits =
+        find_bytes(result.outcomes + first, Outcome::kSynAnswered) & get_chunk_mask(first, packets.size());
+    for (size_t run = first; bits != 0; run += kRunSize, bits >>= kRunSize) {
+      prefetch_queue_.prefetch_step();
+      if (static_cast<uint16_t>(bits) != UINT16_MAX) {
+        visit_bits(static_cast<uint16_t>(bits), run, write_reply);
+        continue;
+      }
+#pragma GCC unroll 4
+      for (size_t index = run; index < run + kRunSize; ++index) write_reply(index);
+    }
+  }
   batch.output_end = output_end - batch.output;
   if (result.shed_count == 0) return;
   visit_outcomes(result.outcomes, packets.size(), Outcome::kShed, [&](uint32_t index) {

@@ -80,7 +80,9 @@ class Pipeline {
 
   SYNTICK_INLINE void prefetch_packets() {
     if (job_.prefetch_queue == nullptr) return packet_prefetcher_.prefetch_step();
-    job_.prefetch_queue->prefetch_frames(kChunkSize / 16);
+    // A chunk has ten of these calls, and the transport's own passes prefetch the rest.
+    if (kChunkSize >= 16 * PrefetchQueue::kStepSize || (is_prefetch_due_ = !is_prefetch_due_))
+      job_.prefetch_queue->prefetch_step();
   }
 
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {
@@ -185,6 +187,7 @@ class Pipeline {
   // chunk has ten steps, which cover 90 bytes for each packet.
   Prefetcher<kChunkSize * 9> packet_prefetcher_;
   Prefetcher<Lanes::kCount * sizeof(PacketView)> view_prefetcher_;
+  bool is_prefetch_due_ = false;
   PacketGroup groups_[kGroupCount];
 };
 

@@ -1,4 +1,5 @@
-// The frames of a transport's next batch, which are prefetched a few at a time while this batch is processed.
+// The memory of a transport's next batches, which is prefetched a little at a time while this batch is
+// processed. A burst of prefetches would stall the loads behind it.
 #pragma once
 
 #include "packet/bytes.hpp"
@@ -6,19 +7,38 @@
 namespace syntick {
 
 struct PrefetchQueue {
-  const uint8_t* const* next = nullptr;
-  const uint8_t* const* end = nullptr;
+  // A list must be readable up to the next multiple of this.
+  static constexpr uint32_t kStepSize = 4;
 
-  // Two cache lines hold the headers of a SYN and of its reply.
-  template <bool kHasSecondLine = true>
-  SYNTICK_INLINE void prefetch_frames(uint32_t count) {
-    const uint8_t* const* position = next;
-    const uint8_t* const* const last = end - position < count ? end : position + count;
-    for (; position != last; ++position) {
-      asm volatile("prefetchw (%0)" : : "r"(*position));
-      if constexpr (kHasSecondLine) asm volatile("prefetchw 64(%0)" : : "r"(*position));
+  struct AddressList {
+    const void* const* next = nullptr;
+    const void* const* end = nullptr;
+  };
+
+  AddressList frames;   // two cache lines hold the headers of a SYN and of its reply
+  AddressList buffers;  // the transport's own two lines for each frame
+
+  template <bool kHasSecondFrameLine = true>
+  SYNTICK_INLINE void prefetch_step() {
+    if (const void* const* next = frames.next; next < frames.end) {
+      SYNTICK_UNROLL
+      for (uint32_t index = 0; index < kStepSize; ++index) {
+        asm volatile("prefetchw (%0)" : : "r"(next[index]));
+        if constexpr (kHasSecondFrameLine) asm volatile("prefetchw 64(%0)" : : "r"(next[index]));
+      }
+      frames.next = next + kStepSize;
     }
-    next = position;
+    if (const void* const* next = buffers.next; next < buffers.end) {
+      SYNTICK_UNROLL
+      for (uint32_t index = 0; index < kStepSize; ++index)
+        asm volatile("prefetcht1 (%0); prefetcht1 64(%0)" : : "r"(next[index]));
+      buffers.next = next + kStepSize;
+    }
+  }
+
+  template <bool kHasSecondFrameLine = true>
+  SYNTICK_INLINE void prefetch_rest() {
+    while (frames.next < frames.end || buffers.next < buffers.end) prefetch_step<kHasSecondFrameLine>();
   }
 };
 
