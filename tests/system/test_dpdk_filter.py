@@ -212,6 +212,39 @@ def test_the_host_exchanges_datagrams_through_the_tap(host, router):
 
 
 @pytest.mark.root
+def test_frames_keep_their_order_among_other_families_tags_and_destinations(host, router):
+    router.start_filter("--interface", TAP_INTERFACE)
+    resolve_host_address(router)
+    generator = random.Random(1)
+    frames, expected_frames, expected_payloads = [], [], []
+    for index in range(RING_SIZE // 2):
+        segment = make_segment(generator.choice(SERVICES), sequence=index)
+        tags, kind = generator.choice(TAG_STACKS), generator.choice(["segment", "host", "foreign"])
+        if kind == "segment":
+            frames.append(make_frame(segment, tags))
+            expected_frames.append(make_frame(segment, tags, is_returned=True))
+        elif kind == "host":
+            expected_payloads.append(str(index).encode())
+            frames.append(make_frame(IP(src=ROUTER_ADDRESS, dst=HOST_ADDRESS) / UDP(sport=49152, dport=3784)
+                                     / expected_payloads[-1]))
+        else:
+            frames.append(bytearray(make_frame(segment, tags)))
+            frames[-1][generator.randrange(6)] ^= 0x10
+    with socket.socket(type=socket.SOCK_DGRAM) as peer:
+        peer.settimeout(TIMEOUT_S)
+        peer.bind((HOST_ADDRESS, 3784))
+        router.send_frames(SEGMENT_QUEUE, frames)
+        assert [peer.recv(100) for _ in expected_payloads] == expected_payloads
+    assert router.receive_frames(
+        SEGMENT_QUEUE, lambda received: len(received) >= len(expected_frames)) == expected_frames
+
+
+def test_a_virtual_devices_memory_is_aligned_for_huge_pages(router):
+    maps = pathlib.Path(f"/proc/{router.start_filter().process.pid}/maps").read_text()
+    assert int(re.search(r"^(\w+)-.*memfd:nohuge", maps, re.M)[1], 16) % (2 << 20) == 0
+
+
+@pytest.mark.root
 def test_the_tap_keeps_the_ports_settings_and_must_be_up(host, router):
     node = router.start_filter("--interface", TAP_INTERFACE)
     host.run_ip(f"link set {TAP_INTERFACE} address 02:00:00:00:00:99 mtu 9000")
