@@ -78,7 +78,9 @@ class LocalFleet:
                 self._peer_network.connect_server(node.index, node.host)
         if self.memif_gateway:
             await self.memif_gateway.start(self._supervisor, resources, self._dpdk_filters)
+        start_time = time.monotonic()
         await self.start_nodes(self.nodes.values())
+        self._record.node_start_s = time.monotonic() - start_time
         endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
         if self.old_secret_filter:
             await self.old_secret_filter.start(self._supervisor, "old_secret_filter")
@@ -89,6 +91,7 @@ class LocalFleet:
                 if time.time() > deadline:
                     raise LabError(f"the node with admin address {endpoint} did not become ready: {reason}")
                 await asyncio.sleep(0.1)
+        self._record.node_wait_s = time.monotonic() - start_time - self._record.node_start_s
 
     async def start_nodes(self, nodes: Iterable[Node]) -> None:
         async def start_node(node: Node) -> None:
@@ -208,6 +211,7 @@ class LocalFleet:
                 "syn-cookies": fleet.syn_cookies,
                 "xdp": "true" if self._scenario.lab.servers == "xdp" else None,
                 "peer": [*map(get_peer_address, range(peer_count))],
+                "directory-size-mib": fleet.directory_size_mib,
             }
         else:
             options |= {"app": "game", "max-connections": fleet.max_connections}

@@ -129,6 +129,8 @@ class MachineRecord:
     settings: RunSettings
     hardware: Hardware
     start_time: int = 0
+    node_start_s: float = 0  # the time that starting the nodes' processes took
+    node_wait_s: float = 0  # and from then until every machine's nodes were ready
     node_samples: list[NodeSample] = field(default_factory=list)
     node_totals: list[NodeTotals] = field(default_factory=list)
     usage_samples: list[UsageSample] = field(default_factory=list)

@@ -63,6 +63,7 @@ class Fleet:
     max_connections: PositiveCount | None = None
     syn_cookies: Literal["auto", "always"] | None = None
     peers: bool | None = None
+    directory_size_mib: PositiveCount | None = None
     hashes_ingress_port: bool = False
     failover_ms: PositiveCount = 300
     standby_rate: PositiveCount | None = None

@@ -17,8 +17,8 @@ namespace syntick::directory {
 namespace {
 
 constexpr int64_t kFeedIntervalMs = 100;
-// Sleeping, instead of waking for each of the peers' messages, handles them in batches.
-constexpr int64_t kPollIntervalMs = 20;
+constexpr int64_t kMinFeedIntervalMs = 20;  // while the phase changes
+constexpr int64_t kPollIntervalMs = 10;
 constexpr int64_t kInspectionIntervalMs = 1000;
 
 }  // namespace
@@ -167,14 +167,30 @@ uint64_t Directory::count_moved_packets() const {
 void Directory::exchange_feeds(WorkerContext& context) {
   std::optional<Exchange> exchange;
   int64_t due_ms = 0;
+  bool was_woken_early = false;  // and has served no socket since
   while (context.continue_running()) {
     if (const int64_t now_ms = get_monotonic_ms(); now_ms >= due_ms) {
-      due_ms = now_ms + kFeedIntervalMs;
+      was_woken_early = false;
       run_interval(exchange, now_ms);
+      const int64_t phase_ms = exchange ? exchange->get_leader_time_ms().value_or(due_ms) : due_ms;
+      due_ms = now_ms + kMinFeedIntervalMs;
+      due_ms += ((phase_ms - due_ms) % kFeedIntervalMs + kFeedIntervalMs) % kFeedIntervalMs;
     }
-    if (exchange && exchange->handle_sockets(get_monotonic_ms())) continue;
-    const int64_t delay_ms = std::clamp<int64_t>(due_ms - get_monotonic_ms(), 0, kPollIntervalMs);
-    context.wait_for_input(std::span<const int>(), delay_ms * kNanosecondsPerMillisecond);
+    if (exchange && exchange->handle_sockets(get_monotonic_ms())) {
+      was_woken_early = false;
+      continue;
+    }
+    const int64_t now_ms = get_monotonic_ms();
+    const std::optional<int64_t> relay_due_ms = exchange ? exchange->get_relay_due_ms() : std::nullopt;
+    const int64_t delay_ms = std::max<int64_t>(std::min(due_ms, relay_due_ms.value_or(due_ms)) - now_ms, 0);
+    // A relay reads its group's messages in one batch. A ready socket that cannot be served must not spin.
+    if (!exchange || relay_due_ms || std::exchange(was_woken_early, false)) {
+      context.wait_for_input(std::span<const int>(),
+                             std::min(delay_ms, kPollIntervalMs) * kNanosecondsPerMillisecond);
+    } else {
+      context.wait_for_input(exchange->get_descriptors(), delay_ms * kNanosecondsPerMillisecond);
+      was_woken_early = true;
+    }
   }
 }
 
@@ -269,6 +285,8 @@ nlohmann::json Directory::describe_directory() const {
   return {{"is_complete", report_.is_complete},
           {"moved_sessions", moved_session_count_},
           {"subscribers", report_.subscriber_count},
+          {"relayed_feeds",
+           std::ranges::count_if(report_.peers, [](const auto& item) { return item.second.is_relayed; })},
           {"peers", peers},
           {"problems", problems},
           {"notes", notes}};

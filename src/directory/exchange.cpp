@@ -57,6 +57,7 @@ void Exchange::set_peers(const PeerRoutes& routes, int64_t owner_timeout_ms, int
   subscriber_.set_owner_timeout_ms(owner_timeout_ms);
   if (std::exchange(routes_, routes) == routes) return;
   subscriber_.set_peers(routes.others, now_ms);
+  subscriber_.enable_relays(publisher_.get_relay_queue(), routes.own_endpoint);
   interface_indexes_.clear();
   for (const auto& [owner, peer] : subscriber_.get_peers())
     interface_indexes_[owner] = routes.find_interface_index(peer.endpoint);
@@ -75,11 +76,11 @@ void Exchange::apply_listing(const Listing& listing) {
 }
 
 bool Exchange::handle_sockets(int64_t now_ms) {
-  const bool has_served = !has_gap() && !keys_.empty() && publisher_.handle_sockets(now_ms);
   store_own_claims(now_ms);  // first, so that a tie is found with the peer's exact time at hand
-  if (!subscriber_.handle_sockets()) return has_served;
-  store_completeness(now_ms);
-  return true;
+  const bool has_read = subscriber_.handle_sockets();
+  if (has_read) store_completeness(now_ms);
+  publisher_.send_due_bundle(get_monotonic_ms());
+  return (!has_gap() && !keys_.empty() && publisher_.handle_sockets(now_ms)) || has_read;
 }
 
 void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms) {

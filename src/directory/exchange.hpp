@@ -2,6 +2,8 @@
 // thread uses it, and nothing blocks.
 #pragma once
 
+#include <array>
+
 #include "bpf/ring_reader.hpp"
 #include "directory/acceptance_probe.hpp"
 #include "directory/arbiters.hpp"
@@ -45,8 +47,15 @@ class Exchange {
 
   // Returns true if more may be ready at once.
   bool handle_sockets(int64_t now_ms);
-  // Call it ten times a second.
+  // Either is readable while a socket is ready.
+  std::array<int, 2> get_descriptors() const {
+    return {subscriber_.get_descriptor(), publisher_.get_descriptor()};
+  }
+  // When handle_sockets() has messages to relay. Nothing if none waits.
+  std::optional<int64_t> get_relay_due_ms() const { return publisher_.get_relay_queue().get_due_ms(); }
+  // Call it ten times a second, in phase with get_leader_time_ms() if there is one.
   void publish_changes(bool is_accepting, bool has_route, int64_t now_ms);
+  std::optional<int64_t> get_leader_time_ms() const { return subscriber_.get_leader_time_ms(); }
 
   ExchangeReport make_report(int64_t now_ms) const;
 

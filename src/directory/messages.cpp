@@ -8,7 +8,14 @@
 namespace syntick::directory {
 namespace {
 
-enum MessageType : uint8_t { kHelloType = 1, kClaimsType, kCheckpointType, kPeerListType, kHandshakesType };
+enum MessageType : uint8_t {
+  kHelloType = 1,
+  kClaimsType,
+  kCheckpointType,
+  kPeerListType,
+  kHandshakesType,
+  kPositionType
+};
 enum ClaimFlag : uint8_t { kClosedClaim = 1, kIpv6Claim = 2 };
 
 constexpr size_t kHeaderSize = 3;
@@ -95,7 +102,8 @@ Hello parse_hello(BodyReader reader) {
           {reader.take_address(true), reader.take_word()},
           reader.take_word(),
           {reader.take_integer(8), reader.take_integer(8)},
-          static_cast<ServerId>(reader.take_integer(3))};
+          static_cast<ServerId>(reader.take_integer(3)),
+          reader.take_integer(8)};
 }
 
 std::vector<Claim> parse_claims(BodyReader reader) {
@@ -138,6 +146,13 @@ FilterMessage parse_handshakes(BodyReader reader) {
   return handshakes;
 }
 
+Position parse_position(BodyReader reader) {
+  const Position position{reader.take_integer(8), static_cast<uint32_t>(reader.take_integer(4)),
+                          reader.take_bounded(1, "flags", 1) != 0, reader.take_word()};
+  if (!reader.is_done()) throw FeedError("a position message has more than 15 bytes");
+  return position;
+}
+
 }  // namespace
 
 void append_hello(Bytes& output, const Hello& hello) {
@@ -150,12 +165,14 @@ void append_hello(Bytes& output, const Hello& hello) {
     append_integer(output, hello.tunnel_key.low, 8);
     append_integer(output, hello.tunnel_key.high, 8);
     append_integer(output, hello.server_id, 3);
+    append_integer(output, hello.feed_id, 8);
     output.resize(start + kHelloSize);
   });
 }
 
-void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms) {
-  for (auto claim = claims.begin(); claim != claims.end();) {
+uint32_t append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms) {
+  uint32_t count = 0;
+  for (auto claim = claims.begin(); claim != claims.end(); ++count) {
     append_message(output, kClaimsType, [&](size_t start) {
       append_integer(output, now_ms, 8);
       for (; claim != claims.end() && output.size() - start + kMaxClaimSize <= kMaxBodySize; ++claim) {
@@ -164,6 +181,7 @@ void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms)
       }
     });
   }
+  return count;
 }
 
 void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
@@ -197,6 +215,27 @@ void append_handshakes(Bytes& output, std::span<const LinuxHandshake> handshakes
   }
 }
 
+void append_position(Bytes& output, const Position& position) {
+  append_message(output, kPositionType, [&](size_t) {
+    append_integer(output, position.feed_id, 8);
+    append_integer(output, position.sequence, 4);
+    output.push_back(position.is_relayed ? 1 : 0);
+    append_integer(output, position.delay_ms, 2);
+  });
+}
+
+RequestBytes encode_request(const Request& request) {
+  RequestBytes bytes{static_cast<uint8_t>((request.is_paused ? 1 : 0) | (request.needs_relay ? 2 : 0))};
+  store_be32(&bytes[1], request.sequence);
+  return bytes;
+}
+
+Request parse_request(const RequestBytes& bytes) {
+  BodyReader reader(bytes, "request");
+  const uint64_t flags = reader.take_bounded(1, "flags", 3);
+  return {(flags & 1) != 0, (flags & 2) != 0, static_cast<uint32_t>(reader.take_integer(4))};
+}
+
 void FeedParser::add_input(std::span<const uint8_t> input) {
   buffer_.erase(buffer_.begin(), buffer_.begin() + std::exchange(offset_, 0));
   buffer_.insert(buffer_.end(), input.begin(), input.end());
@@ -211,7 +250,7 @@ std::optional<Message> FeedParser::take_message() {
   if (input.size() < kHeaderSize) return std::nullopt;
   const uint8_t type = input[0];
   const size_t size = load_be16(&input[1]);
-  if (type < kHelloType || type > kHandshakesType)
+  if (type < kHelloType || type > kPositionType)
     throw FeedError(fmt::format("a message has the unknown type {}", type));
   if (const size_t max_size = type == kPeerListType ? kMaxPeerListSize : kMaxBodySize; size > max_size)
     throw FeedError(fmt::format("a message has {} bytes, above the maximum of {}", size, max_size));
@@ -220,12 +259,14 @@ std::optional<Message> FeedParser::take_message() {
                                : "the feed starts without a hello message");
   if (input.size() < kHeaderSize + size) return std::nullopt;
   const std::span<const uint8_t> body = input.subspan(kHeaderSize, size);
-  offset_ += kHeaderSize + size;
+  message_size_ = kHeaderSize + size;
+  offset_ += message_size_;
   has_hello_ = true;
   if (type == kHelloType) return parse_hello({body, "hello"});
   if (type == kClaimsType) return parse_claims({body, "claims"});
   if (type == kPeerListType) return parse_peer_list({body, "peer list"});
   if (type == kHandshakesType) return parse_handshakes({body, "handshakes"});
+  if (type == kPositionType) return parse_position({body, "position"});
   return parse_checkpoint({body, "checkpoint"});
 }
 

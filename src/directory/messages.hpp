@@ -1,6 +1,7 @@
 // The messages of a feed, as docs/forwarding.md defines them. Times are on the publisher's monotonic clock.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <stdexcept>
@@ -28,6 +29,7 @@ struct Hello {
   uint16_t mtu;       // of the publisher's route to the subscriber
   SipKey tunnel_key;  // for the tags of packets that are forwarded to the publisher
   ServerId server_id;
+  uint64_t feed_id = 0;  // random, and new for each process
 
   bool operator==(const Hello&) const = default;
 };
@@ -60,16 +62,49 @@ struct LinuxHandshake {
 
 // Only filters use these.
 using FilterMessage = std::variant<std::vector<ListedPeer>, std::vector<LinuxHandshake>>;
-using Message = std::variant<Hello, std::vector<Claim>, Checkpoint, FilterMessage>;
+
+// Numbers the claims and checkpoint messages that follow, so that a reader applies each once and in order,
+// whether it comes from its publisher or from a relay. A snapshot precedes the first position.
+struct Position {
+  uint64_t feed_id;
+  uint32_t sequence;  // of the next message; it wraps around
+  bool is_relayed = false;
+  uint16_t delay_ms = 0;  // in the relay
+
+  bool operator==(const Position&) const = default;
+};
+inline constexpr size_t kPositionSize = 18;
+
+// Negative if `sequence` precedes `other`.
+inline int32_t compare_sequences(uint32_t sequence, uint32_t other) {
+  return static_cast<int32_t>(sequence - other);
+}
+
+// All that a subscriber may send. A connection starts with both flags false.
+struct Request {
+  bool is_paused = false;    // the subscriber gets this feed from a relay
+  bool needs_relay = false;  // the publisher is to relay its group's feeds
+  uint32_t sequence = 0;     // at which a paused feed resumes
+
+  bool operator==(const Request&) const = default;
+};
+using RequestBytes = std::array<uint8_t, 5>;
+
+using Message = std::variant<Hello, std::vector<Claim>, Checkpoint, FilterMessage, Position>;
 using Bytes = std::vector<uint8_t>;
 
 void append_hello(Bytes& output, const Hello& hello);
-// As many messages as the claims need. An age beyond 49 days is cut to that.
-void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms);
+// Returns the number of messages that the claims need. An age beyond 49 days is cut to that.
+uint32_t append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms);
 void append_checkpoint(Bytes& output, const Checkpoint& checkpoint);
 // One message, which replaces the previous list.
 void append_peer_list(Bytes& output, std::span<const ListedPeer> peers);
 void append_handshakes(Bytes& output, std::span<const LinuxHandshake> handshakes);
+void append_position(Bytes& output, const Position& position);
+
+RequestBytes encode_request(const Request& request);
+// Throws FeedError.
+Request parse_request(const RequestBytes& bytes);
 
 // Splits one connection's stream into messages.
 class FeedParser {
@@ -78,10 +113,15 @@ class FeedParser {
   void add_input(std::span<const uint8_t> input);
   // Nothing if more input is needed. Throws FeedError, and then returns no part of the malformed message.
   std::optional<Message> take_message();
+  // Of the message that take_message() has just returned.
+  std::span<const uint8_t> get_message_bytes() const {
+    return std::span(buffer_).subspan(offset_ - message_size_, message_size_);
+  }
 
  private:
   Bytes buffer_;
   size_t offset_ = 0;
+  size_t message_size_ = 0;
   bool has_hello_ = false;
 };
 

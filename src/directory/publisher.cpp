@@ -3,8 +3,10 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <iterator>
 #include <system_error>
 
+#include "admission/random_key.hpp"
 #include "directory/acceptance_probe.hpp"
 
 namespace syntick::directory {
@@ -16,11 +18,15 @@ constexpr int64_t kHandshakeTimeoutMs = 10'000;
 // In chunks, of which each checkpoint is one. A subscriber that is further behind needs a new snapshot.
 constexpr size_t kMaxBacklogLength = 600;
 constexpr size_t kMaxHistoryLength = 100;
+constexpr int kPausedKeepaliveS = 120;  // only frees the connections of subscribers that are gone
 
 }  // namespace
 
 FeedPublisher::FeedPublisher(const TlsContext& tls, std::function<std::vector<Claim>()> list_claims)
-    : tls_(tls), list_claims_(std::move(list_claims)) {}
+    : tls_(tls),
+      list_claims_(std::move(list_claims)),
+      feed_id_(generate_random_key().low),
+      sequence_(feed_id_) {}
 
 void FeedPublisher::set_listener(FileDescriptor listener) {
   if (listener.is_open()) poller_.watch_socket(listener.get(), EPOLLIN, kListenerId);
@@ -54,21 +60,40 @@ bool FeedPublisher::handle_sockets(int64_t now_ms) {
 
 void FeedPublisher::publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint) {
   is_accepting_ = checkpoint.is_accepting;
-  const auto chunk = std::make_shared<Bytes>(std::exchange(filter_messages_, {}));
-  append_claims(*chunk, changes, checkpoint.time_ms);
+  const auto chunk = std::make_shared<Bytes>();
+  const Position start{feed_id_, sequence_};
+  append_position(*chunk, start);
+  std::ranges::copy(std::exchange(filter_messages_, {}), std::back_inserter(*chunk));
+  const size_t numbered_offset = chunk->size();
+  const uint32_t count = append_claims(*chunk, changes, checkpoint.time_ms) + 1;
   append_checkpoint(*chunk, checkpoint);
+  sequence_ += count;
   if (history_.size() >= kMaxHistoryLength) history_.clear();
   if (!history_.empty()) history_.push_back(chunk);
+  if (batches_.size() >= kMaxHistoryLength) batches_.pop_front();
+  batches_.push_back({start.sequence, chunk});
+  bool is_relaying = false;
   for (auto position = subscribers_.begin(); position != subscribers_.end();) {
     auto& [id, subscriber] = *position++;
+    is_relaying |= subscriber.request.needs_relay;
     if (const auto handshake = handshake_ids_.find(id); handshake != handshake_ids_.end()) {
       if (checkpoint.time_ms - handshake->second > kHandshakeTimeoutMs) remove_subscriber(id);
-    } else if (subscriber.stream.has_retired_key() || subscriber.output.size() > kMaxBacklogLength) {
+    } else if (subscriber.stream.has_retired_key()) {
       remove_subscriber(id);
-    } else {
-      subscriber.output.push_back(chunk);
-      if (!subscriber.is_blocked) serve_subscriber(id, checkpoint.time_ms);
+    } else if (!subscriber.request.is_paused) {
+      send_chunk(id, chunk);
     }
+  }
+  relay_queue_.set_active(is_relaying);
+  relay_queue_.add_messages(start, std::span(*chunk).subspan(numbered_offset), count, checkpoint.time_ms);
+}
+
+void FeedPublisher::send_due_bundle(int64_t now_ms) {
+  if (relay_queue_.get_due_ms().value_or(INT64_MAX) > now_ms) return;
+  const auto bundle = std::make_shared<Bytes>(relay_queue_.take_bundle(now_ms));
+  for (auto position = subscribers_.begin(); position != subscribers_.end();) {
+    const auto& [id, subscriber] = *position++;
+    if (subscriber.request.needs_relay) send_chunk(id, bundle);
   }
 }
 
@@ -93,8 +118,50 @@ void FeedPublisher::serve_subscriber(uint64_t id, int64_t now_ms) try {
     handshake_ids_.erase(id);
     queue_snapshot(subscriber, now_ms);
   }
-  // A subscriber sends nothing, so its socket is readable only at its end.
-  if (subscriber.output.empty()) return remove_subscriber(id);
+  read_requests(subscriber);
+  send_output(id);
+} catch (const std::runtime_error&) {
+  remove_subscriber(id);  // which reports the cause itself
+}
+
+void FeedPublisher::read_requests(Subscriber& subscriber) {
+  // Bounded, so that one subscriber delays no other.
+  for (int count = 0; count < 256; ++count) {
+    RequestBytes bytes;
+    const size_t size = subscriber.stream.read_bytes(bytes);
+    if (size == 0) return;
+    if (size != bytes.size()) throw FeedError("a request does not fill one TLS record");
+    const Request request = parse_request(bytes);
+    if (std::exchange(subscriber.request, request).is_paused && !request.is_paused)
+      resume_feed(subscriber, request.sequence);
+    if (request.needs_relay) relay_queue_.set_active(true);
+    set_keepalive(subscriber.stream.get_socket(),
+                  request.is_paused && !request.needs_relay ? kPausedKeepaliveS : kPublisherKeepaliveS);
+  }
+  throw FeedError("a subscriber sends too many requests");
+}
+
+void FeedPublisher::resume_feed(Subscriber& subscriber, uint32_t sequence) {
+  if (sequence == sequence_) return;
+  auto batch = batches_.end();
+  do {
+    if (batch == batches_.begin() || subscriber.output.size() > kMaxBacklogLength)
+      throw FeedError("a paused subscriber needs a new snapshot");
+  } while (compare_sequences((--batch)->sequence, sequence) > 0);
+  for (; batch != batches_.end(); ++batch) subscriber.output.push_back(batch->chunk);
+}
+
+void FeedPublisher::send_chunk(uint64_t id, const Chunk& chunk) try {
+  Subscriber& subscriber = subscribers_.at(id);
+  if (subscriber.output.size() > kMaxBacklogLength) return remove_subscriber(id);
+  subscriber.output.push_back(chunk);
+  if (!subscriber.is_blocked) send_output(id);
+} catch (const std::runtime_error&) {
+  remove_subscriber(id);
+}
+
+void FeedPublisher::send_output(uint64_t id) {
+  Subscriber& subscriber = subscribers_.at(id);
   while (!subscriber.output.empty()) {
     const std::span<const uint8_t> rest = std::span(*subscriber.output.front()).subspan(subscriber.sent_size);
     const size_t size = rest.empty() ? 0 : subscriber.stream.write_bytes(rest);
@@ -109,14 +176,13 @@ void FeedPublisher::serve_subscriber(uint64_t id, int64_t now_ms) try {
   const bool is_blocked = !subscriber.output.empty();
   if (std::exchange(subscriber.is_blocked, is_blocked) != is_blocked)
     poller_.watch_socket(subscriber.stream.get_socket(), is_blocked ? EPOLLOUT : EPOLLIN, id);
-} catch (const std::runtime_error&) {
-  remove_subscriber(id);  // which reports the cause itself
 }
 
 void FeedPublisher::queue_snapshot(Subscriber& subscriber, int64_t now_ms) {
   const int socket = subscriber.stream.get_socket();
   const auto hello = std::make_shared<Bytes>();
-  append_hello(*hello, {now_ms, get_local_endpoint(socket), get_path_mtu(socket), tunnel_key_, server_id_});
+  append_hello(*hello,
+               {now_ms, get_local_endpoint(socket), get_path_mtu(socket), tunnel_key_, server_id_, feed_id_});
   if (history_.empty()) {
     const auto snapshot = std::make_shared<Bytes>();
     append_peer_list(*snapshot, peer_list_);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "directory/messages.hpp"
+#include "directory/relays.hpp"
 #include "directory/sockets.hpp"
 #include "directory/tls_stream.hpp"
 
@@ -27,8 +28,14 @@ class FeedPublisher {
 
   // Returns false if no socket was ready.
   bool handle_sockets(int64_t now_ms);
-  // Sends `changes` and then `checkpoint` to every subscriber.
+  // Readable while handle_sockets() has a socket to serve.
+  int get_descriptor() const { return poller_.get_descriptor(); }
+  // Sends `changes` and then `checkpoint` to every subscriber that has not paused the feed.
   void publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint);
+  // Sends the relay queue's messages, if they are due, to the subscribers that have asked for them.
+  void send_due_bundle(int64_t now_ms);
+  RelayQueue& get_relay_queue() { return relay_queue_; }
+  const RelayQueue& get_relay_queue() const { return relay_queue_; }
 
   size_t get_subscriber_count() const { return subscribers_.size() - handshake_ids_.size(); }
   uint64_t get_refusal_count() const { return refusal_count_; }
@@ -43,10 +50,19 @@ class FeedPublisher {
     std::deque<Chunk> output;
     size_t sent_size = 0;  // of the first chunk
     bool is_blocked = false;
+    Request request;
+  };
+  struct Batch {
+    uint32_t sequence;  // of its first message
+    Chunk chunk;
   };
 
   void accept_subscribers(int64_t now_ms);
   void serve_subscriber(uint64_t id, int64_t now_ms);
+  void read_requests(Subscriber& subscriber);
+  void resume_feed(Subscriber& subscriber, uint32_t sequence);
+  void send_chunk(uint64_t id, const Chunk& chunk);
+  void send_output(uint64_t id);
   void queue_snapshot(Subscriber& subscriber, int64_t now_ms);
   void remove_subscriber(uint64_t id);
 
@@ -63,6 +79,10 @@ class FeedPublisher {
   std::vector<Chunk> history_;  // a recent snapshot and the changes since, for subscribers that come together
   std::vector<ListedPeer> peer_list_;
   Bytes filter_messages_;
+  std::deque<Batch> batches_;  // the latest, for feeds that resume
+  const uint64_t feed_id_;
+  uint32_t sequence_;  // of the next message
+  RelayQueue relay_queue_;
   uint64_t refusal_count_ = 0;
 };
 

@@ -47,10 +47,7 @@ FileDescriptor open_listener(const Endpoint& endpoint) try {
 FileDescriptor start_connection(const Endpoint& endpoint) {
   const SocketAddress address(endpoint);
   FileDescriptor connection = open_socket(address.get_family());
-  set_option(connection.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(connection.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  set_option(connection.get(), IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(connection.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 4000);
+  set_keepalive(connection.get(), kSubscriberKeepaliveS);
   set_option(connection.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (connect(connection.get(), address.get(), address.get_size()) != 0 && errno != EINPROGRESS)
     check_system_call(-1, "cannot connect");
@@ -59,7 +56,14 @@ FileDescriptor start_connection(const Endpoint& endpoint) {
 
 void configure_accepted_socket(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  set_keepalive(socket, kPublisherKeepaliveS);
+}
+
+void set_keepalive(int socket, int idle_s) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, (idle_s + 3) * 1000);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_s);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
 uint8_t get_tcp_state(int socket) { return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_state; }

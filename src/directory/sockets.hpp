@@ -14,6 +14,10 @@ FileDescriptor open_listener(const Endpoint& endpoint);
 // Nonblocking, and not yet connected. Its keepalives end it 4 s after the peer's kernel last answered.
 FileDescriptor start_connection(const Endpoint& endpoint);
 void configure_accepted_socket(int socket);
+// Sends keepalives after `idle_s`, and ends the connection if the peer's kernel has not answered 3 s later.
+void set_keepalive(int socket, int idle_s);
+inline constexpr int kSubscriberKeepaliveS = 1;
+inline constexpr int kPublisherKeepaliveS = 7;
 
 uint8_t get_tcp_state(int socket);
 // Also clears it.
@@ -30,6 +34,8 @@ class Poller {
   void watch_socket(int socket, uint32_t events, uint64_t id) const;
   // Does not block.
   std::vector<uint64_t> list_ready_ids() const;
+  // Readable while a socket is ready.
+  int get_descriptor() const { return descriptor_.get(); }
 
  private:
   FileDescriptor descriptor_;

@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 
 namespace syntick::directory {
@@ -20,6 +21,11 @@ constexpr int64_t kRequestIntervalMs = 250;  // between passes over the table
 constexpr int64_t kMinDelayBoundMs = 20;
 constexpr int64_t kLateDelayMs = 200;
 constexpr uint32_t kMaxLateCount = 300;  // 30 s, which is more than a new subscriber gets as history
+// A feed pauses while its relayed checkpoints are recent, and resumes in time to stay current.
+constexpr int64_t kMaxPauseLagMs = 300;
+constexpr int64_t kMinResumeLagMs = 500;
+// A paused feed's keepalives only find a cut link, because a silent peer's feed resumes.
+constexpr size_t kPausedKeepalivesPerSecond = 30;
 
 }  // namespace
 
@@ -33,6 +39,8 @@ void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_
   std::erase_if(peers_,
                 [&](const auto& item) { return std::ranges::count(endpoints, item.second.endpoint) == 0; });
   std::erase_if(links_, [&](const auto& item) { return !peers_.contains(item.first); });
+  std::erase_if(feed_owners_, [&](const auto& item) { return !peers_.contains(item.second); });
+  groups_.reset();
   for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
     if (!peers_.contains(owner)) table_.request_removal(owner);
   }
@@ -46,8 +54,16 @@ void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_
   }
 }
 
+void FeedSubscriber::enable_relays(RelayQueue& queue, const std::optional<Endpoint>& own_endpoint) {
+  relay_queue_ = &queue;
+  own_endpoint_ = own_endpoint;
+  groups_.reset();
+}
+
 bool FeedSubscriber::handle_sockets() {
+  const int64_t start_ms = read_clock_ms_();
   const std::vector<uint64_t> owners = poller_.list_ready_ids();
+  if (owners.empty()) idle_time_ms_ = start_ms;
   for (const Owner owner : owners) {
     try {
       read_feed(owner);
@@ -92,6 +108,7 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
       if (peer.state == PeerState::kExpired) table_.request_removal(owner);
     }
   }
+  if (relay_queue_ != nullptr) update_requests();
 }
 
 int64_t FeedSubscriber::get_complete_until_ms(int64_t now_ms) const {
@@ -111,7 +128,7 @@ int64_t FeedSubscriber::get_current_until_ms(int64_t now_ms) const {
 void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
   Link& link = links_.at(owner);
   const int64_t attempt_age_ms = link.attempt_time_ms ? now_ms - *link.attempt_time_ms : INT64_MAX;
-  if (const Connection* connection = link.connection.get()) {
+  if (Connection* connection = link.connection.get()) {
     if (connection->stream.has_retired_key()) throw FeedError("the feed's key was retired");
     if (connection->has_overflowed && attempt_age_ms > kOverflowRetryMs)
       throw FeedError(peers_.at(owner).error);
@@ -124,6 +141,13 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
         get_tcp_state(connection->stream.get_socket()) == TCP_ESTABLISHED) {
       link.answer_time_ms = now_ms;
     }
+    // This node's own hello, to that peer, may have discovered a smaller one since.
+    if (connection->has_snapshot &&
+        now_ms - connection->mtu_time_ms >= (connection->request.is_paused ? 10'000 : 1000)) {
+      connection->mtu_time_ms = now_ms;
+      uint16_t& mtu = peers_.at(owner).path_mtu;
+      mtu = std::min(mtu, get_path_mtu(connection->stream.get_socket()));
+    }
     return;
   }
   const std::vector<FeedKey>& keys = tls_.get_keys();
@@ -134,6 +158,62 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
   link.connection = std::make_unique<Connection>(tls_, start_connection(peers_.at(owner).endpoint),
                                                  keys[link.failure_count / 2 % keys.size()].fingerprint);
   poller_.watch_socket(link.connection->stream.get_socket(), EPOLLOUT, owner);
+}
+
+void FeedSubscriber::update_groups() {
+  std::vector<std::pair<Address, Owner>> servers;
+  std::optional<Address> own_address;
+  for (const auto& [owner, peer] : peers_) {
+    servers.emplace_back(peer.endpoint.address, owner);
+    if (peer.hello) own_address = peer.local_address;
+  }
+  if (own_endpoint_) own_address = own_endpoint_->address;
+  if (!own_address) return;
+  servers.emplace_back(*own_address, kSelf);
+  std::ranges::sort(servers, [](const auto& left, const auto& right) {
+    return std::memcmp(&left.first, &right.first, sizeof(Address)) < 0;
+  });
+  std::vector<Owner> owners;
+  for (const auto& [address, owner] : servers) owners.push_back(owner);
+  groups_.emplace(owners);
+}
+
+void FeedSubscriber::update_requests() {
+  if (!groups_) update_groups();
+  if (!groups_) return;
+  OwnerSet current;
+  for (const auto& [owner, peer] : peers_) {
+    const Connection* connection = links_.at(owner).connection.get();
+    current[owner] = peer.state == PeerState::kCurrent && connection != nullptr && connection->has_snapshot;
+  }
+  const RelayChoice choice = groups_->select_relays(current, relay_queue_->is_active());
+  leader_time_ms_.reset();
+  if (choice.leader != kSelf) leader_time_ms_ = links_.at(choice.leader).connection->checkpoint_time_ms;
+  for (const auto& [owner, link] : links_) {
+    try {
+      if (link.connection && link.connection->sequence)
+        send_request(owner, choice.relayed[owner], choice.relays[owner]);
+    } catch (const std::runtime_error& error) {
+      close_connection(owner, error.what());
+    }
+  }
+}
+
+// The lag is measured when all input had been read, so a delay of this thread resumes no feed.
+void FeedSubscriber::send_request(Owner owner, bool has_relay, bool is_relay) {
+  Connection& connection = *links_.at(owner).connection;
+  const Request& last = connection.request;
+  const bool is_paused =
+      has_relay && connection.relayed_time_ms &&
+      idle_time_ms_ - *connection.relayed_time_ms < (last.is_paused ? kMinResumeLagMs : kMaxPauseLagMs);
+  if (is_paused == last.is_paused && is_relay == last.needs_relay) return;
+  peers_.at(owner).is_relayed = is_paused;
+  connection.request = {is_paused, is_relay, *connection.sequence};
+  if (connection.stream.write_bytes(encode_request(connection.request)) == 0)
+    throw FeedError("the peer reads no request");
+  const size_t paused_keepalive_s = peers_.size() / kPausedKeepalivesPerSecond + 1;
+  set_keepalive(connection.stream.get_socket(),
+                is_paused && !is_relay ? static_cast<int>(paused_keepalive_s) : kSubscriberKeepaliveS);
 }
 
 void FeedSubscriber::read_feed(Owner owner) {
@@ -157,8 +237,62 @@ void FeedSubscriber::read_feed(Owner owner) {
     link.answer_time_ms = now_ms;
     connection.parser.add_input({buffer, size});
     while (std::optional<Message> message = connection.parser.take_message())
-      std::visit([&](auto& body) { apply_message(owner, body, now_ms); }, *message);
+      route_message(owner, *message, now_ms);
   }
+}
+
+// Applies a numbered message only if it is its feed's next, so no relay can skip, repeat or reorder any.
+void FeedSubscriber::route_message(Owner source, Message& message, int64_t now_ms) {
+  const auto apply_to_peer = [&](Owner owner, int64_t arrival_ms) {
+    std::visit([&](auto& body) { apply_message(owner, body, arrival_ms); }, message);
+  };
+  Connection& input = *links_.at(source).connection;
+  if (!input.cursor || std::holds_alternative<Position>(message) ||
+      std::holds_alternative<FilterMessage>(message))
+    return apply_to_peer(source, now_ms);
+  const Position position = *input.cursor;
+  ++input.cursor->sequence;
+  Owner owner = source;
+  if (position.is_relayed) {
+    const auto feed = feed_owners_.find(position.feed_id);
+    if (feed == feed_owners_.end()) return;
+    owner = feed->second;
+  }
+  Link& link = links_.at(owner);
+  Connection& connection = *link.connection;
+  const int32_t lead = compare_sequences(position.sequence, *connection.sequence);
+  if (lead > 0) {
+    if (!position.is_relayed) throw FeedError("the feed skips messages");
+    connection.relayed_time_ms.reset();
+    return;
+  }
+  if (lead == 0) {
+    ++*connection.sequence;
+    link.answer_time_ms = now_ms;
+    if (groups_ && groups_->is_in_own_group(owner))
+      relay_queue_->add_messages(position, input.parser.get_message_bytes(), 1, now_ms);
+    apply_to_peer(owner, std::holds_alternative<Checkpoint>(message) ? now_ms - position.delay_ms : now_ms);
+  }
+  const auto* checkpoint = std::get_if<Checkpoint>(&message);
+  if (checkpoint == nullptr) return;
+  const int64_t time_ms = checkpoint->time_ms + *connection.clock_offset_ms;
+  if (position.is_relayed) {
+    connection.relayed_time_ms = time_ms;
+    return;
+  }
+  // Only a new connection can tell a delay from a publisher's clock that has paused with its machine.
+  connection.late_count = now_ms - time_ms > kLateDelayMs ? connection.late_count + 1 : 0;
+  if (connection.late_count > kMaxLateCount) throw FeedError("its messages arrive late");
+}
+
+void FeedSubscriber::apply_message(Owner owner, const Position& position, int64_t) {
+  Connection& connection = *links_.at(owner).connection;
+  if (position.is_relayed && !connection.has_snapshot)
+    throw FeedError("the feed has relayed messages before the end of its snapshot");
+  if (!position.is_relayed && position.feed_id != peers_.at(owner).hello->feed_id)
+    throw FeedError("a position message has another feed id than the hello message");
+  connection.cursor = position;
+  if (!connection.sequence) connection.sequence = position.sequence;
 }
 
 void FeedSubscriber::apply_message(Owner owner, const Hello& hello, int64_t now_ms) {
@@ -184,38 +318,36 @@ void FeedSubscriber::apply_message(Owner owner, std::vector<Claim>& claims, int6
   peers_.at(owner).error = "the table has no room for its sessions; raise directory_size_mib";
 }
 
+// `now_ms` is less the time for which a relay has held the checkpoint.
 void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms) {
   Peer& peer = peers_.at(owner);
   Link& link = links_.at(owner);
   Connection& connection = *link.connection;
   // The offset may rise by 1 ms each second, which is more than two clocks drift apart.
-  const int64_t elapsed_s = (now_ms - connection.offset_time_ms) / 1000;
+  const int64_t elapsed_s = std::max<int64_t>(now_ms - connection.offset_time_ms, 0) / 1000;
   connection.offset_time_ms += elapsed_s * 1000;
   connection.clock_offset_ms = std::min(*connection.clock_offset_ms + elapsed_s, now_ms - checkpoint.time_ms);
-  // This node's own hello, to that peer, may have discovered a smaller one since.
-  if (elapsed_s != 0) peer.path_mtu = std::min(peer.path_mtu, get_path_mtu(connection.stream.get_socket()));
-  // Only a new connection can tell a delay from a publisher's clock that has paused with its machine.
-  const bool is_late = now_ms - checkpoint.time_ms - *connection.clock_offset_ms > kLateDelayMs;
-  connection.late_count = is_late ? connection.late_count + 1 : 0;
-  if (connection.late_count > kMaxLateCount) throw FeedError("its messages arrive late");
+  connection.checkpoint_time_ms = checkpoint.time_ms + *connection.clock_offset_ms;
   if (!std::exchange(connection.has_snapshot, true)) {
     table_.finish_snapshot(owner);
     link.failure_count = 0;
+    if (connection.sequence) feed_owners_[peer.hello->feed_id] = owner;
   }
   peer.is_accepting = checkpoint.is_accepting;
   peer.unix_offset_ms = checkpoint.unix_time_ms - checkpoint.time_ms - *connection.clock_offset_ms;
   peer.has_route = checkpoint.has_route;
   if (connection.has_overflowed) return;
-  peer.complete_until_ms = checkpoint.time_ms + *connection.clock_offset_ms - kMinDelayBoundMs;
+  peer.complete_until_ms = connection.checkpoint_time_ms - kMinDelayBoundMs;
   peer.error.clear();
 }
 
 void FeedSubscriber::close_connection(Owner owner, std::string error) {
   Link& link = links_.at(owner);
   link.connection.reset();
+  std::erase_if(feed_owners_, [&](const auto& item) { return item.second == owner; });
   ++link.failure_count;
   peers_.at(owner).error = std::move(error);
-  peers_.at(owner).is_accepting = peers_.at(owner).has_route = false;
+  peers_.at(owner).is_accepting = peers_.at(owner).has_route = peers_.at(owner).is_relayed = false;
   table_.request_snapshot(owner);
 }
 

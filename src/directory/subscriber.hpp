@@ -1,13 +1,15 @@
-// Reads the peers' feeds into a table, and judges which peers are alive. It sends them only its part of the
-// TLS handshake and uses no BPF. One thread uses it, and nothing blocks.
+// Reads the peers' feeds into a table, and judges which peers are alive. Without relays it sends them only
+// its part of the TLS handshake. It uses no BPF. One thread uses it, and nothing blocks.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <string>
+#include <unordered_map>
 
 #include "base/clock.hpp"
 #include "directory/messages.hpp"
+#include "directory/relays.hpp"
 #include "directory/session_table.hpp"
 #include "directory/sockets.hpp"
 #include "directory/tls_stream.hpp"
@@ -34,6 +36,7 @@ struct Peer {
   int64_t unix_offset_ms = 0;    // from this node's monotonic clock to its wall clock
   bool ignores_queries = false;  // only an ExchangeReport sets it
   bool has_route = false;
+  bool is_relayed = false;  // its direct feed is paused
   // From its last connection, if there was one.
   std::optional<Hello> hello{};
   Address local_address{};
@@ -55,9 +58,14 @@ class FeedSubscriber {
   void set_filter_handler(std::function<void(Owner, FilterMessage&)> handle_message) {
     handle_filter_message_ = std::move(handle_message);
   }
+  // For a server: reads feeds from relays, and adds its own group's to `queue`, which must outlive it.
+  // `own_endpoint` is its entry in the others' lists, if that is known. Call it after each set_peers().
+  void enable_relays(RelayQueue& queue, const std::optional<Endpoint>& own_endpoint);
 
   // Returns false if no socket was ready.
   bool handle_sockets();
+  // Readable while a socket is ready.
+  int get_descriptor() const { return poller_.get_descriptor(); }
   // Connects, updates the states and applies the table's requests. Call it ten times a second.
   void maintain_peers(int64_t now_ms);
 
@@ -66,6 +74,8 @@ class FeedSubscriber {
   int64_t get_complete_until_ms(int64_t now_ms) const;
   // The same for the current peers alone.
   int64_t get_current_until_ms(int64_t now_ms) const;
+  // When the leader of this server's group last published. Nothing if this server leads.
+  std::optional<int64_t> get_leader_time_ms() const { return leader_time_ms_; }
 
  private:
   struct Connection {
@@ -80,6 +90,12 @@ class FeedSubscriber {
     std::optional<int64_t> clock_offset_ms;  // from the publisher's clock to this one; set by the hello
     int64_t offset_time_ms = 0;              // when that last rose
     uint32_t late_count = 0;                 // of the checkpoints in a row that seemed delayed
+    std::optional<Position> cursor;          // of its next message, which may be another peer's
+    std::optional<uint32_t> sequence;        // of this peer's next message to apply
+    int64_t checkpoint_time_ms = 0;          // of the last one, on this node's clock
+    std::optional<int64_t> relayed_time_ms;  // the same for the last from a relay, unless a gap followed
+    Request request;                         // the last that was sent
+    int64_t mtu_time_ms = 0;                 // when the path's MTU was last read
   };
   struct Link {
     std::unique_ptr<Connection> connection;
@@ -90,7 +106,12 @@ class FeedSubscriber {
   };
 
   void maintain_connection(Owner owner, int64_t now_ms);
+  void update_groups();
+  void update_requests();
+  void send_request(Owner owner, bool has_relay, bool is_relay);
   void read_feed(Owner owner);
+  void route_message(Owner source, Message& message, int64_t now_ms);
+  void apply_message(Owner owner, const Position& position, int64_t now_ms);
   void apply_message(Owner owner, const Hello& hello, int64_t now_ms);
   void apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms);
   void apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms);
@@ -109,6 +130,12 @@ class FeedSubscriber {
   std::map<Owner, Link> links_;
   std::optional<int64_t> maintenance_time_ms_;
   int64_t request_time_ms_ = 0;
+  std::unordered_map<uint64_t, Owner> feed_owners_;  // by feed id, for the connections that have a snapshot
+  RelayQueue* relay_queue_ = nullptr;
+  std::optional<Endpoint> own_endpoint_;
+  std::optional<RelayGroups> groups_;  // nothing until this server's address is known
+  std::optional<int64_t> leader_time_ms_;
+  int64_t idle_time_ms_ = 0;  // when no socket was last ready
 };
 
 }  // namespace syntick::directory

@@ -8,7 +8,8 @@
 namespace syntick::directory {
 namespace {
 
-const Hello kHello{123, {{{0, 0, Address::kIpv4Marker, 0x010012c6}}, 9768}, 1500, {1, 2}, 0xabcdef};
+const Hello kHello{
+    123, {{{0, 0, Address::kIpv4Marker, 0x010012c6}}, 9768}, 1500, {1, 2}, 0xabcdef, 0x1122334455667788};
 
 std::vector<Message> parse_stream(const Bytes& stream, size_t piece_size) {
   FeedParser parser;
@@ -48,6 +49,19 @@ TEST(MessagesTest, HaveTheDocumentedBytes) {
                            3, 0, 17, 0,   0, 0, 0, 0, 0, 1, 6, 1, 0,   0, 0, 0, 0,   0, 2, 7}));
 }
 
+TEST(MessagesTest, PositionsAndRequestsHaveTheDocumentedBytes) {
+  const Position position{0x102, 0x304, true, 0x506};
+  Bytes stream;
+  append_hello(stream, kHello);
+  append_position(stream, position);
+  EXPECT_THAT(std::span(stream).last(kPositionSize),
+              testing::ElementsAre(6, 0, 15, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 3, 4, 1, 5, 6));
+  EXPECT_EQ(std::get<Position>(parse_stream(stream, 7).back()), position);
+  EXPECT_EQ(encode_request({true, false, 0x102}), (RequestBytes{1, 0, 0, 1, 2}));
+  EXPECT_EQ(parse_request({2, 0, 0, 1, 2}), (Request{false, true, 0x102}));
+  EXPECT_THROW(parse_request({4, 0, 0, 0, 0}), FeedError);
+}
+
 TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {
   Bytes mapped_flow{2, 0, 49, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255};
   mapped_flow.resize(52);
@@ -68,6 +82,8 @@ TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {
       {true, {3, 0, 9, 0x80, 0, 0, 0, 0, 0, 0, 0, 0}, "time_ms 9223372036854775808"},
       {true, {3, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, "more than 17 bytes"},
       {true, {3, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0, 4}, "flags 4"},
+      {true, {6, 0, 1, 0}, "position message of 1 bytes is truncated"},
+      {true, {6, 0, 16, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, "more than 15 bytes"},
   };
   for (const auto& [has_hello, bytes, error] : cases) {
     Bytes stream;
