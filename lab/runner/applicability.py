@@ -40,11 +40,15 @@ def has_slow_loss_recovery(scenario: Scenario) -> bool:
 
 def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario, list[str]]:
     """Returns the scenario to run, and one note for each part of `original` that it leaves out or changes."""
-    if original.lab.nodes == "simulated":
-        return original, ["fleet.peers: simulated servers forward no session"] if original.fleet.peers else []
-    scenario = copy.deepcopy(original)
+    scenario, notes = copy.deepcopy(original), list[str]()
+    if not scenario.has_peers() and scenario.fleet.peers is not False and scenario.pass_.min_flood_screened:
+        notes.append("pass.min_flood_screened: the filters need the feeds of Linux servers that run syntick")
+        scenario.pass_.min_flood_screened = None
+    if scenario.lab.nodes == "simulated":
+        if scenario.fleet.peers:
+            notes.append("fleet.peers: simulated servers forward no session")
+        return scenario, notes
     is_stock = scenario.lab.servers == "stock"
-    notes = []
     criterion_reasons = dict(CRITERION_REASONS)
 
     scenario.event = []
@@ -57,9 +61,10 @@ def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario
         notes.append("fleet.peers: no network joins the servers of different machines")
         scenario.fleet.peers = False
     if scenario.fleet.max_connections:
-        notes.append("fleet.max_connections: `syntick server` has no connection limit")
-        scenario.fleet.max_connections = None
-        criterion_reasons["min_refused_attempts"] = "no server becomes full"
+        criterion_reasons["min_refused_attempts"] = "a full Linux server answers the SYN, and then resets"
+    if scenario.fleet.max_source_connection_rate and scenario.is_in_kernel("filter"):
+        notes.append("fleet.max_source_connection_rate: an XDP filter has no such limit; use --filters dpdk")
+        scenario.fleet.max_source_connection_rate = None
     if is_stock:
         criterion_reasons["min_handshakes_in_flight"] = "the path never changes"
     for key, reason in criterion_reasons.items():

@@ -17,6 +17,7 @@ class Kind(enum.IntEnum):
     SESSION = 1
     PROBE = 2
     AUXILIARY = 3
+    BOT = 4
 
 
 class Outcome(enum.IntEnum):

@@ -8,8 +8,11 @@ import tempfile
 from pathlib import Path
 
 from harness.host import get_binary
+from harness.namespace import Namespace
 from harness.processes import Message
 from harness.supervisor import Process, Supervisor, format_options
+from harness.testbed import Testbed
+from runner.admin_relay import AdminRelay
 from runner.clock import NodeClock, RunClock
 from runner.keyrings import KeyringSource
 from runner.linux_node import NODE_MAC
@@ -25,6 +28,7 @@ class DpdkFilter(Node):
     """It has no network device. `MemifGateway.start` sets its socket and its tunnel endpoint."""
 
     socket_path: Path
+    host: Namespace | None = None
 
     def __init__(
         self,
@@ -51,17 +55,27 @@ class DpdkFilter(Node):
             and all(event.action != "step_clock" or event.role != "filter" for event in scenario.event)
         )
 
+    async def create_host(self, machine: Machine, resources: contextlib.ExitStack) -> Namespace:
+        """A namespace in which the filter can reach the servers' feeds. It ends with `resources`."""
+        self.host = resources.enter_context(Testbed()).create_namespace()
+        self._relay = AdminRelay(self.host)
+        self.admin_endpoint = await self._relay.start(machine, self.admin_endpoint, resources)
+        return self.host
+
     async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
         port = (
             f"net_memif0,role=client,socket={self.socket_path},socket-abstract=no,mac={NODE_MAC},"
             f"rsize={self._ring_size.bit_length() - 1},zero-copy=yes"
         )
-        command = self._make_command("syntick-dpdk", {"dpdk-port": port, "admin-listen": self.admin_endpoint})
+        endpoint = self._relay.daemon_endpoint if self.host else self.admin_endpoint
+        command = self._make_command("syntick-dpdk", {"dpdk-port": port, "admin-listen": endpoint})
+        if self.host:
+            command = self.host.wrap_command(*command)
         self.admin_endpoint = (await self._start_process(supervisor, self.role, command))["admin"]
 
 
 class MemifGateway:
-    """It sends the scenario's SYN floods. The other kinds take the router's way."""
+    """It sends the floods of MEMIF_FLOOD_KINDS. The others take the router's way."""
 
     process: Process
 

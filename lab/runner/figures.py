@@ -7,6 +7,7 @@ import numpy
 
 from runner.applicability import SLOW_RECOVERY_S, has_slow_loss_recovery
 from runner.client_records import Kind, Mask, Outcome, Records, has_happened, is_within
+from runner.memif_flood import count_sent_to_servers
 from runner.outages import find_killed_connections, find_omitted_samples, list_server_losses
 from runner.results import Results
 from runner.scenario import Stack
@@ -19,6 +20,7 @@ SERVER_COUNTER_NAMES = {
     "simulated": ("connections_accepted", "packets.segment"),
     "linux": ("application.accepted", "gateway.segments_to_node"),
 }
+REFUSAL_COUNTER_NAMES = {"simulated": "admission_decisions.server_full", "linux": "application.refused"}
 
 
 @dataclass
@@ -65,6 +67,13 @@ class Forgeries:
     accepts: int
     accept_limit: int
     server_timeouts: int
+
+
+@dataclass
+class Bots:
+    started: int
+    completed: int
+    reset_by_servers: int
 
 
 @dataclass
@@ -193,7 +202,9 @@ class Analysis:
         is_exempt = has_failed & ~is_killed & (outcomes < Outcome.WRONG_BYTE) & self._is_on_exempt_server
         is_counted = has_failed & ~is_killed & ~is_exempt
         is_reset = is_counted & (outcomes == Outcome.RESET)
-        full_server_resets = self._count_full_server_resets(is_reset & ~self._is_accepted)
+        # Linux may acknowledge a request before the application resets its connection.
+        is_served = self._is_answered if self.results.scenario.lab.nodes == "linux" else self._is_accepted
+        full_server_resets = self._count_full_server_resets(is_reset & ~is_served)
         exact_rst_hits = self._count_exact_rst_hits(
             is_counted & self._is_answered & (outcomes < Outcome.WRONG_BYTE)
         )
@@ -230,6 +241,7 @@ class Analysis:
         reject_indexes = [index for index, probe in probes if probe.expected == "reject"]
         is_reject = (connections["kind"] == Kind.PROBE) & numpy.isin(connections["index"], reject_indexes)
         is_unknown = (connections["outcome"] >= Outcome.RESET) & ~is_reject
+        is_unknown |= (connections["kind"] == Kind.BOT) & has_happened(connections["completion_s"])
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
         genuine_count += self._criteria.external_connections
         accept_name, segment_name = SERVER_COUNTER_NAMES[results.scenario.lab.nodes]
@@ -261,7 +273,14 @@ class Analysis:
         is_in_flight = (connections["syn_ack_s"] - one_way_s <= time_s) & (
             time_s < connections["completion_s"] + one_way_s
         )
-        return int(is_in_flight.sum())
+        return int((is_in_flight & (connections["kind"] != Kind.BOT)).sum())
+
+    def count_bots(self) -> Bots | None:
+        bots = self._connections[self._connections["kind"] == Kind.BOT]
+        if not self.results.scenario.list_bot_floods():
+            return None
+        reset_count = int((bots["outcome"] == Outcome.RESET).sum())
+        return Bots(len(bots), int(has_happened(bots["completion_s"]).sum()), reset_count)
 
     def _is_exempt(self, records: Records) -> Mask:
         is_exempt = numpy.zeros(len(records), bool)
@@ -270,20 +289,24 @@ class Analysis:
         return is_exempt
 
     def _count_sent_packets(self, kind: str) -> int:
-        floods = enumerate(self.results.scenario.flood)
-        return sum(
+        """Of those on memif, at most as many as went on to the servers."""
+        floods, memif = enumerate(self.results.scenario.flood), self.results.sum_memif_counters()
+        return min(memif[f"flood_offered.{kind}"], count_sent_to_servers(memif)) + sum(
             self.results.count_flood_packets(index)[1] for index, flood in floods if flood.kind == kind
         )
 
     def _count_full_server_resets(self, is_immediate_reset: Mask) -> int:
-        """Resets that acknowledged nothing, as far as their server says that it was full."""
+        """Resets before any service, as far as their server says that it was full."""
         reset_counts = numpy.bincount(
             self.results.server_indexes[is_immediate_reset], minlength=self.results.scenario.fleet.servers
         )
         refusal_counts = numpy.zeros_like(reset_counts)
+        name = REFUSAL_COUNTER_NAMES[self.results.scenario.lab.nodes]
         for node in (node for machine in self.results.machines for node in machine.node_totals):
             if node.role == "server" and self.results.scenario.fleet.max_connections:
-                refusal_counts[node.index] += int(node.counters.get("admission_decisions.server_full", 0))
+                refusal_counts[node.index] += int(node.counters.get(name, 0))
+        if self.results.scenario.has_peers():  # a server may hand a completion to another
+            return int(min(reset_counts.sum(), refusal_counts.sum()))
         return int(numpy.minimum(reset_counts, refusal_counts).sum())
 
     def _count_exact_rst_hits(self, is_ended: Mask) -> int:

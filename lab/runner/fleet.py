@@ -21,12 +21,17 @@ from runner.scenario import Event, Role
 
 # Bounds the work between two turns of the event loop, which also keeps the timeline.
 MAX_CONCURRENT_OPERATIONS = 16
-SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "standby", "small_mss", "mss_too_small")
+SYN_OUTCOMES = (
+    "syn_answered", "shed", "no_keyring", "standby", "small_mss", "mss_too_small", "source_limited",
+    "blocked_source",
+)
 
 
 def _find_problem(status: Status) -> str | None:
     if not status.get("ready"):
         return "; ".join(status.get("problems", [])) or "no answer"
+    if (screening := status.get("screening")) and screening["state"] == "incomplete":
+        return f"its directory is incomplete: {'; '.join(screening['problems'])}"
     # A server whose XDP program cannot attach stays ready, but is not what the run is meant to measure.
     xdp = status.get("xdp", {})
     return f"XDP is inactive: {xdp.get('problem')}" if xdp.get("enabled") and not xdp["active"] else None
@@ -70,12 +75,17 @@ class LocalFleet:
     async def start(self, resources: contextlib.ExitStack) -> None:
         """Returns once the nodes of every machine are ready. Linux hosts end with `resources`."""
         if self._scenario.has_peers():
-            self._peer_network = PeerNetwork(resources.enter_context(Testbed()), self._scenario.fleet.servers)
+            node_count = self._scenario.fleet.servers + self._scenario.fleet.filters
+            self._peer_network = PeerNetwork(resources.enter_context(Testbed()), node_count)
         # One at a time, because each takes the lock that all network configuration on this machine waits for.
         for node in self.linux_nodes:
             await node.start_host(self._supervisor, resources)
-            if self._peer_network and node.role == "server":
-                self._peer_network.connect_server(node.index, node.host)
+            if self._peer_network:
+                self._peer_network.connect_server(self._get_peer_index(node.role, node.index), node.host)
+        for dpdk_filter in self._dpdk_filters:
+            if self._peer_network:
+                host = await dpdk_filter.create_host(self._machine, resources)
+                self._peer_network.connect_server(self._get_peer_index("filter", dpdk_filter.index), host)
         if self.memif_gateway:
             await self.memif_gateway.start(self._supervisor, resources, self._dpdk_filters)
         start_time = time.monotonic()
@@ -101,8 +111,8 @@ class LocalFleet:
         await asyncio.gather(*map(start_node, nodes))
 
     async def set_peers_partitioned(self, event: Event, is_partitioned: bool) -> None:
-        if self._peer_network and event.role == "server":
-            indexes = [index for _, index in event.get_nodes()]
+        if self._peer_network:
+            indexes = [self._get_peer_index(*node) for node in event.get_nodes()]
             await asyncio.to_thread(self._peer_network.set_partitioned, indexes, is_partitioned)
 
     def list_spare_filters(self) -> list[Node]:
@@ -145,6 +155,7 @@ class LocalFleet:
             sample.syns = int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES))
             sample.syns_answered = int(counters.get("packets.syn_answered", 0))
             sample.connections_accepted = int(counters.get("connections_accepted", 0))
+            sample.connections_with_data = int(counters.get("connections_with_data", 0))
 
     async def _sample_host(self, node: LinuxNode) -> None:
         """Its packets are counted on its link, because it also answers them without a daemon."""
@@ -153,6 +164,8 @@ class LocalFleet:
             sample = self._record_sample(node, node.gateway.pid, request_time_s, counters)
             sample.is_host = True
             sample.connections_accepted = int(counters.get("application.accepted", 0))
+            refused_count = counters.get("application.refused", 0)  # before their data could tell
+            sample.connections_with_data = int(counters.get("application.with_data", 0) + refused_count)
             sample.syns = int(counters["gateway.syns_to_node"])
             sample.syns_answered = int(counters["gateway.syn_acks_from_node"])
             sample.established_count = int(counters.get("kernel.CurrEstab", 0))
@@ -168,6 +181,10 @@ class LocalFleet:
         sample = NodeSample(node.role, node.index, pid, request_time_s, self._clock.get_time_s())
         self._record.node_samples.append(sample)
         return sample
+
+    def _get_peer_index(self, role: Role, index: int) -> int:
+        """On the peer network, the filters follow the servers."""
+        return index if role == "server" else self._scenario.fleet.servers + index
 
     def _locate_node(self, placement: NodePlacement) -> Node | NodePlacement:
         return self.nodes.get((placement.role, placement.index), placement)
@@ -194,6 +211,8 @@ class LocalFleet:
     ) -> Node:
         fleet, settings = self._scenario.fleet, self._record.settings
         options: dict[str, object] = {"service": fleet.service_endpoints}
+        if self._scenario.has_peers() and is_linux and placement.role == "server":
+            options["peer"] = [*map(get_peer_address, range(fleet.servers))]
         if placement.role == "filter":
             options |= {
                 "workers": None if is_linux else self._machine.filter_workers,
@@ -201,16 +220,15 @@ class LocalFleet:
                 "standby-hold-s": fleet.standby_hold_s,
                 "max-reply-rate": fleet.max_reply_rate,
                 "max-unproven-reply-rate": fleet.max_unproven_reply_rate,
+                "max-source-connection-rate": fleet.max_source_connection_rate,
             }
             if fleet.proven_sources:
                 options["proven-sources"] = path = self._master.directory / f"{name}.sources"
                 path.write_text("\n".join(fleet.proven_sources))
         elif is_linux:
-            peer_count = fleet.servers if self._scenario.has_peers() else 0
             options |= {
                 "syn-cookies": fleet.syn_cookies,
                 "xdp": "true" if self._scenario.lab.servers == "xdp" else None,
-                "peer": [*map(get_peer_address, range(peer_count))],
                 "directory-size-mib": fleet.directory_size_mib,
             }
         else:

@@ -8,6 +8,7 @@ import numpy
 from runner.figures import (
     Analysis,
     Attempts,
+    Bots,
     Failures,
     Forgeries,
     Latency,
@@ -19,7 +20,13 @@ from runner.membership import MIN_SHARE, count_accepts, list_intervals
 from runner.memif_flood import MemifFlood, measure_memif_flood
 from runner.outages import list_faults
 from runner.phases import PhaseFigures, measure_phase
-from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
+from runner.resources import (
+    Usage,
+    count_established_sockets,
+    measure_memory_growth,
+    measure_server_core_increase,
+    measure_usage,
+)
 from runner.results import Results
 from runner.scenario import Event, Probe, Scenario
 from runner.series import compute_node_rates
@@ -80,6 +87,8 @@ class Figures:
     stolen_shares: dict[str, float]
     phases: list[PhaseFigures]
     memif_flood: MemifFlood | None
+    server_core_increase: float | None
+    bots: Bots | None
 
 
 @dataclass
@@ -111,6 +120,8 @@ def judge_run(analysis: Analysis) -> Judgement:
         measure_stolen_shares(results),
         [measure_phase(analysis, phase) for phase in scenario.phase],
         measure_memif_flood(results),
+        measure_server_core_increase(results),
+        analysis.count_bots(),
     )
     crashes = [crash for machine in results.machines for crash in machine.node_crashes]
     checks = [
@@ -194,7 +205,7 @@ def _check_maximum(
         yield _make_unmeasured_check(name)
     else:
         yield Check(
-            name, value <= maximum, f"{round(value, 2):,}, at most {round(maximum, 2):,} allowed", promises
+            name, value <= maximum, f"{round(value, 3):,}, at most {round(maximum, 3):,} allowed", promises
         )
 
 
@@ -286,6 +297,11 @@ def _check_answered_capacity(results: Results) -> Iterator[Check]:
 def _check_memif_flood(scenario: Scenario, flood: MemifFlood | None) -> Iterator[Check]:
     if flood:
         yield from _check_share("flood answered", flood.answered_share, scenario.pass_.min_flood_answered)
+        yield from _check_share(
+            "flood screened in the worst window",
+            flood.worst_window_screened_share,
+            scenario.pass_.min_flood_screened,
+        )
         yield from _check_maximum("wrong replies", flood.wrong_replies, 0)
 
 
@@ -301,6 +317,9 @@ def _check_costs(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     cores, memory_mib = (usage.peak_cores, usage.peak_resident_mib) if usage else (None, None)
     yield from _check_maximum("filter cores", cores, criteria.max_filter_cores)
     yield from _check_maximum("filter memory (MiB)", memory_mib, criteria.max_filter_memory_mib)
+    yield from _check_maximum(
+        "server core increase", figures.server_core_increase, criteria.max_server_core_increase
+    )
 
 
 def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:

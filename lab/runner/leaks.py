@@ -106,7 +106,7 @@ def _count_standby_allowance(results: Results) -> int:
         return 0
     allowance = float(results.clients.connections["syn_count"].sum())
     onset_count = scenario.fleet.filters * max(rate * STANDBY_ONSET_S, STANDBY_ONSET_SYN_COUNT)
-    for flood in scenario.flood:
+    for flood in scenario.list_forged_floods():
         duration_s = flood.interval_s[1] - flood.interval_s[0]
         if flood.rate_pps < rate * scenario.fleet.filters:
             allowance += flood.rate_pps * duration_s

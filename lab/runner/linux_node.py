@@ -3,13 +3,11 @@
 import asyncio
 import collections
 import contextlib
-import ipaddress
 import math
 import os
 import resource
-import socket
 
-from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
+from harness.admin import parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.host import get_binary
 from harness.processes import run_command
@@ -19,6 +17,7 @@ from harness.testbed import Testbed
 from linux.napi import start_receive_threads
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK
 from linux.placement import set_transmit_cpus
+from runner.admin_relay import AdminRelay
 from runner.announcements import ANNOUNCE_TABLE
 from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
@@ -36,13 +35,6 @@ TRANSIENT_CONNECTION_FACTOR = 1.5
 # Leaves room for an uneven hash.
 MAX_DESCRIPTOR_DEVIATIONS = 7
 KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
-STOCK_STATUS = b'HTTP/1.0 200 OK\r\n\r\n{"ready": true}'
-
-
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with contextlib.closing(writer), contextlib.suppress(OSError):
-        while data := await reader.read(65536):
-            writer.write(data)
 
 
 class LinuxNode(Node):
@@ -74,7 +66,6 @@ class LinuxNode(Node):
         self._machine = machine
         self._queue_count = machine.filter_workers if self.role == "filter" else machine.server_queues
         self._applications: list[Process] = []
-        self._daemon_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
         self._stats_lock = asyncio.Lock()
         self._drain_lock = asyncio.Lock()
 
@@ -82,18 +73,18 @@ class LinuxNode(Node):
         """Call once, before `start`. The namespaces and the admin address end with `resources`."""
         self._create_network(resources.enter_context(Testbed()))
         await self._start_gateway(supervisor)
+        options = format_options({
+            "service": self._scenario.fleet.service_endpoints,
+            "max-connections": self._scenario.fleet.max_connections,
+            "count-file": self.source.path.with_name(f"{self.name}.connections"),
+        })
         for _ in range(self._count_application_processes()):
-            options = format_options({"service": self._scenario.fleet.service_endpoints})
             command = self.host.wrap_command(get_binary("syntick-lab"), "application", *options)
             process = await supervisor.start_process(f"{self.name}-application", "application", command)
             self._applications.append(process)
             await process.wait_for_event("listening")
-        relay = await asyncio.start_server(self._relay_admin_request, *parse_endpoint(self.admin_endpoint))
-        resources.callback(relay.close)
-        self.admin_endpoint = self._machine.format_endpoint(relay.sockets[0].getsockname()[1])
-        if ipaddress.ip_address(self._machine.address).is_loopback:
-            # `syntick keys rotate` checks a MAC that covers the address at which the daemon was reached.
-            self._daemon_endpoint = self.admin_endpoint
+        self._relay = AdminRelay(self.host if self.has_daemon else None)
+        self.admin_endpoint = await self._relay.start(self._machine, self.admin_endpoint, resources)
 
     def assign_transmit_queues(self, cpus: list[int]) -> None:
         """Makes `cpus[i]` send on queue i, as a card's driver does.
@@ -147,7 +138,7 @@ class LinuxNode(Node):
     async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
         if self.has_daemon:
             command = self._make_command(
-                "syntick", {"interface": NODE_INTERFACE, "admin-listen": self._daemon_endpoint}
+                "syntick", {"interface": NODE_INTERFACE, "admin-listen": self._relay.daemon_endpoint}
             )
             await self._start_process(supervisor, self.role, self.host.wrap_command(*command))
 
@@ -201,23 +192,15 @@ class LinuxNode(Node):
         scenario = self._scenario
         arrival_count = scenario.get_peak_arrival_rate() * (scenario.clients.lifetime_s + 1)
         probe_count = sum(probe.count for probe in scenario.probe)
+        bot_count = sum(
+            min(flood.count_scheduled(), flood.rate_pps * ((flood.idle_duration_s or 0) + 1))
+            + flood.count_scheduled() * scenario.clients.loss  # whose reset is lost
+            for flood in scenario.list_bot_floods()
+        )
         server_count = min(count for _, _, count in scenario.list_server_counts())
-        transient_count = TRANSIENT_CONNECTION_FACTOR * (arrival_count + probe_count)
+        transient_count = TRANSIENT_CONNECTION_FACTOR * (arrival_count + probe_count + bot_count)
         connection_count = (scenario.sessions.count + transient_count) / server_count
+        connection_count = min(connection_count, scenario.fleet.max_connections or math.inf)
         limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         descriptor_count = limit - MAX_DESCRIPTOR_DEVIATIONS * math.sqrt(limit)
         return max(1, math.ceil(connection_count / descriptor_count))
-
-    async def _relay_admin_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Stands in for a management network, so that the namespace needs no link to the outside."""
-        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.CancelledError):
-            if not self.has_daemon:
-                await reader.readuntil(b"\r\n\r\n")
-                return writer.write(STOCK_STATUS)
-            with self.host.create_socket(socket.AF_INET) as connection:
-                connection.setblocking(False)
-                await asyncio.get_running_loop().sock_connect(
-                    connection, parse_endpoint(self._daemon_endpoint)
-                )
-                node_reader, node_writer = await asyncio.open_connection(sock=connection.dup())
-            await asyncio.gather(_copy_stream(reader, node_writer), _copy_stream(node_reader, writer))

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.errors import InputError
-from runner.scenario import Event, Role, Scenario
+from runner.scenario import CPU_BASELINE_S, SOURCE_RATE_RANGE, Event, Flood, Role, Scenario
 from runner.schema import parse_document, read_toml, require
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
@@ -59,6 +59,11 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
         f"--servers {scenario.lab.servers} needs --nodes linux",
     )
     _check_filters(scenario)
+    _check_cpu_baseline(scenario)
+    if scenario.peak_flood_pps is not None:
+        require(scenario.get_peak_flood_rate(), "peak_flood_pps needs a forged flood with a positive rate")
+        scenario.set_peak_flood_rate(scenario.peak_flood_pps)
+        scenario.peak_flood_pps = None
     return scenario
 
 
@@ -75,6 +80,9 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
     for name in ("max_connections", "standby_rate", "max_reply_rate", "max_unproven_reply_rate"):
         if limit := getattr(scenario.fleet, name):
             setattr(scenario.fleet, name, scale_count(limit))
+    if rate := scenario.fleet.max_source_connection_rate:
+        rate = min(max(rate * factor, SOURCE_RATE_RANGE.minimum), SOURCE_RATE_RANGE.maximum)
+        scenario.fleet.max_source_connection_rate = round(rate, 6)
     for flood in scenario.flood:
         flood.rate_pps *= factor
     scenario.lab.max_server_flood_pps = scale_count(scenario.lab.max_server_flood_pps)
@@ -95,6 +103,8 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
         criteria.min_handshakes_in_flight = scale_count(criteria.min_handshakes_in_flight)
     if criteria.min_refused_attempts is not None:
         criteria.min_refused_attempts = scale_count(criteria.min_refused_attempts)
+    if criteria.max_server_core_increase is not None:
+        criteria.max_server_core_increase *= factor
     return scenario
 
 
@@ -128,9 +138,28 @@ def _check_filters(scenario: Scenario) -> None:
         not is_dpdk or not any(flood.capacity_multiple for flood in scenario.flood),
         "capacity_multiple does not apply to --filters dpdk; set rate_pps",
     )
-    require(
-        is_dpdk or scenario.pass_.min_flood_answered is None, "pass.min_flood_answered needs --filters dpdk"
-    )
+    for key in ("min_flood_answered", "min_flood_screened"):
+        require(is_dpdk or getattr(scenario.pass_, key) is None, f"pass.{key} needs --filters dpdk")
+
+
+def _check_cpu_baseline(scenario: Scenario) -> None:
+    if scenario.pass_.max_server_core_increase is not None:
+        start_s, end_s = scenario.flood[0].interval_s if scenario.flood else (0, 0)
+        require(
+            CPU_BASELINE_S <= start_s < min(end_s, scenario.duration_s),
+            f"pass.max_server_core_increase needs a flood[0] that starts from {CPU_BASELINE_S} s on, and "
+            "before its own end and duration_s",
+        )
+
+
+def _check_flood_keys(flood: Flood, key: str) -> None:
+    require(flood.kind != "replay" or not flood.sent_twice, f"{key}.sent_twice does not apply to replay")
+    if flood.is_forged():
+        require(flood.idle_duration_s is None, f"{key}.idle_duration_s does not apply to {flood.kind}")
+        return
+    require(flood.idle_duration_s is not None, f"missing key {key}.idle_duration_s, which {flood.kind} needs")
+    for name in ("layout", "source", "tuple_count", "sent_twice"):
+        require(getattr(flood, name) == getattr(Flood, name), f"{key}.{name} does not apply to {flood.kind}")
 
 
 def _check_prefix(text: str, key: str) -> int:
@@ -158,8 +187,12 @@ def _check_addresses(scenario: Scenario) -> None:
         versions["fleet.service_endpoints"].add(_check_prefix(address.strip("[]"), "fleet.service_endpoints"))
     prefix_lists = {"clients.source_prefixes": scenario.clients.source_prefixes}
     for index, flood in enumerate(scenario.flood):
-        if flood.source == "random" and flood.source_prefixes is not None:
-            prefix_lists[f"flood[{index}].source_prefixes"] = flood.source_prefixes
+        key = f"flood[{index}].source_prefixes"
+        if not flood.is_forged():  # bots may be of one family
+            for prefix in flood.source_prefixes or []:
+                _check_prefix(prefix, key)
+        elif flood.source == "random" and flood.source_prefixes is not None:
+            prefix_lists[key] = flood.source_prefixes
     for key, prefixes in prefix_lists.items():
         versions[key] = {_check_prefix(prefix, key) for prefix in prefixes}
     fraction = scenario.clients.ipv6_fraction
@@ -188,6 +221,7 @@ def _check_traffic(scenario: Scenario) -> None:
     }
     for index, flood in enumerate(scenario.flood):
         intervals[f"flood[{index}].interval_s"] = flood.interval_s
+        _check_flood_keys(flood, f"flood[{index}]")
         require(not flood.pulse_s or flood.pulse_s[0] > 0, f"flood[{index}].pulse_s needs a positive on time")
         require(
             flood.source != "session_tuples" or sessions.count,

@@ -16,7 +16,7 @@ from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
 from runner.pinning import (
     CorePinner,
-    demote_spare_filters,
+    move_spare_filter,
     pin_filter_threads,
     pin_queues,
     reserve_dpdk_cpus,
@@ -107,8 +107,15 @@ class MachineRun:
         await traffic.open_sessions()
         pinner.assign_cores(supervisor.processes)
         separate_hosts(fleet.linux_nodes, supervisor.processes, dpdk_cpus)
-        if dpdk_cpus.filter:
-            demote_spare_filters(node.process for node in fleet.list_spare_filters())
+        spares = {node.index: node for node in fleet.list_spare_filters()}
+
+        def move_spare(filter_index: int, is_in_path: bool) -> None:
+            if filter_index in spares:
+                move_spare_filter(spares[filter_index].process, dpdk_cpus, is_in_path)
+
+        traffic.handle_path_change = move_spare
+        for index in spares:
+            move_spare(index, False)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:

@@ -65,8 +65,11 @@ def count_accepts(results: Results, interval: Interval) -> Accepts | None:
     connections = results.clients.connections
     times_s = connections["first_syn_s"][connections["kind"] == Kind.ATTEMPT]
     times_s = times_s[is_within(times_s, first.time_s, last.request_time_s)]
+    accept_count = last.connections_accepted - first.connections_accepted
+    if results.scenario.list_bot_floods():
+        accept_count = min(accept_count, last.connections_with_data - first.connections_with_data)
     return Accepts(
-        last.connections_accepted - first.connections_accepted,
+        accept_count,
         sum(
             int(is_within(times_s, start_s, end_s).sum()) / server_count
             for start_s, end_s, server_count in results.scenario.list_server_counts()

@@ -6,6 +6,7 @@ import numpy
 
 from runner.client_records import Records, has_happened, is_within
 from runner.figures import Analysis, compute_quantile_ms, compute_share, compute_worst_window_share
+from runner.memif_flood import compute_screened_share
 from runner.resources import measure_usage
 from runner.scenario import Phase
 from runner.series import compute_counter_rates, compute_flood_rates
@@ -30,6 +31,7 @@ class PhaseFigures:
     flood_pps: float
     forged_syn_acks_pps: float
     undelivered_pps: float
+    screened_share: float | None
     success: float | None
     worst_window_success: float | None
     retransmitted_syn_share: float | None
@@ -69,6 +71,7 @@ def measure_phase(analysis: Analysis, phase: Phase) -> PhaseFigures:
         compute_memif_rate("flood_unfiltered")
         - compute_memif_rate("flood_unfiltered_sent")
         + compute_memif_rate("flood_passed_undelivered"),
+        compute_screened_share(compute_memif_rate("segments_sent"), compute_memif_rate("segments_passed")),
         compute_share(is_success),
         compute_worst_window_share(attempts["scheduled_s"], is_success),
         compute_share(attempts["syn_count"] > 1),

@@ -21,7 +21,6 @@ FORWARDING_CORE_COUNT = 2
 MIN_PINNED_MEMIF_RATE = 1_000_000
 # Makes the scheduler move other programs' threads off a queue's CPU.
 QUEUE_NICENESS = -10
-SPARE_NICENESS = 19
 
 
 @dataclass
@@ -79,10 +78,11 @@ def pin_filter_threads(nodes: list[LinuxNode]) -> None:
         os.sched_setaffinity(thread_id, [cpu])
 
 
-def demote_spare_filters(processes: Iterable[Process]) -> None:
-    """A spare shares the CPUs of the filter in the path, which its idle polling would interrupt."""
-    for thread_id in (item for process in processes for item in _list_packet_workers(process)):
-        os.setpriority(os.PRIO_PROCESS, thread_id, SPARE_NICENESS)
+def move_spare_filter(process: Process, cpus: DpdkCpus, is_in_path: bool) -> None:
+    """A spare gets the workers' CPUs only in the path, because its idle polling would interrupt them."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # it has exited
+        for thread_id, cpu in zip(_list_packet_workers(process), cpus.filter):
+            os.sched_setaffinity(thread_id, [cpu] if is_in_path else os.sched_getaffinity(0))
 
 
 def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkCpus) -> None:

@@ -114,7 +114,7 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
     require(scenario.lab.filters != "dpdk", "--filters dpdk needs a single machine")
     require(any(machine.client_workers for machine in machines), "no machine has client_workers")
     require(
-        not scenario.flood or any(machine.flood_workers for machine in machines),
+        not scenario.list_forged_floods() or any(machine.flood_workers for machine in machines),
         "no machine has flood_workers",
     )
     for machine in machines:
@@ -123,7 +123,7 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
             f"machine {machine.name} needs client_workers, so that its flood shares a router with players",
         )
     require(
-        all(event.role for event in scenario.event)
+        not any(event.action.startswith("rotate") for event in scenario.event)
         and not any(flood.capacity_multiple for flood in scenario.flood),
         "the scenario uses rotate, rotate_emergency or capacity_multiple, which need a single machine",
     )

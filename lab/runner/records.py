@@ -30,6 +30,7 @@ class NodeSample:
     connections_accepted: int = 0
     established_count: int = 0
     is_host: bool = False
+    connections_with_data: int = 0
 
 
 @dataclass

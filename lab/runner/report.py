@@ -121,10 +121,15 @@ def _format_undelivered(rate: float) -> str:
     return f", and the lab delivered {format_count(rate)}/s of them nowhere" if rate >= 1 else ""
 
 
+def _format_screened(share: float | None) -> str:
+    return "" if share is None else f"{share:.4%} of the forged ACKs and RSTs screened; "
+
+
 def list_phase_figures(report: Report) -> dict[str, str]:
     return {
         phase.name: f"{format_count(phase.forged_syn_acks_pps)} of {format_count(phase.flood_pps)} forged "
         f"packets/s answered{_format_undelivered(phase.undelivered_pps)}; "
+        f"{_format_screened(phase.screened_share)}"
         f"{format_optional(phase.success, '.4%')} within 3 s, worst second "
         f"{format_optional(phase.worst_window_success, '.4%')}; handshakes {_format_tail(phase.handshakes)}; "
         f"session requests {_format_tail(phase.session_requests)}"
@@ -148,10 +153,20 @@ def list_key_figures(report: Report) -> dict[str, str]:
     }
     if flood := figures.memif_flood:
         rows["flood on memif"] = (
-            f"{format_count(flood.offered)} SYNs: {format_count(flood.answered)} answered by filters, "
+            f"{format_count(flood.offered)} frames: {format_count(flood.answered)} answered by filters, "
             f"{format_count(flood.dropped_at_full_rings)} dropped at full rings (with "
             f"{flood.router_frames_dropped:,} of the router's frames), {format_count(flood.sent_to_servers)} "
             f"sent to the servers, {format_count(flood.undelivered)} that the lab could not deliver to them"
+        )
+        if flood.screened_share is not None:
+            rows["screened"] = (
+                f"{flood.screened_share:.4%} of the forged ACKs and RSTs in the filters' rings; "
+                f"worst second {flood.worst_window_screened_share:.4%}"
+            )
+    if bots := figures.bots:
+        rows["bots"] = (
+            f"{bots.started:,} started, {bots.completed:,} completed a handshake, "
+            f"{bots.reset_by_servers:,} were reset"
         )
     if settings.filter_capacity_pps:
         rows[

@@ -1,9 +1,11 @@
 """The CPU, memory and transport figures of a run."""
+import itertools
 from dataclasses import dataclass
 
 import numpy
 
 from runner.results import Results
+from runner.scenario import CPU_BASELINE_S
 from runner.series import compute_rates, group_by_process
 
 
@@ -44,6 +46,20 @@ def measure_usage(results: Results, start_s: int, end_s: int) -> dict[str, Usage
         )
         usage[role] = Usage(float(cores.mean()), float(cores.max()), resident_bytes / 2**20)
     return usage
+
+
+def measure_server_core_increase(results: Results) -> float | None:
+    """The servers' mean cores during the first flood entry, minus those before it. Gateways are left out."""
+    scenario = results.scenario
+    start_s, end_s = scenario.flood[0].interval_s if scenario.flood else (0, 0)
+    edges_s = numpy.array([start_s - CPU_BASELINE_S, start_s, min(end_s, scenario.duration_s)], float)
+    if edges_s[0] < 0 or edges_s[2] <= start_s:
+        return None
+    cores = numpy.zeros(2)
+    for machine, role in itertools.product(results.machines, ("server", "application")):
+        points = [(sample.time_s, sample.cpu_seconds.get(role, 0)) for sample in machine.usage_samples]
+        cores += compute_rates(points, edges_s)
+    return float(cores[1] - cores[0])
 
 
 def count_established_sockets(results: Results) -> int:

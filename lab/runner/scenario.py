@@ -45,6 +45,11 @@ NonNegative = Annotated[float, Range(0)]
 Probability = Annotated[float, Range(0, 1)]
 Interval = tuple[NonNegative, NonNegative]
 NOT_EMPTY = Range(1)
+SOURCE_RATE_RANGE = Range(0.001, 100_000)  # as the filter accepts
+FloodKind = Literal["syn", "replay", "ack", "rst", "malformed", "syn_ack", "idle_connection"]
+MEMIF_FLOOD_KINDS: tuple[FloodKind, ...] = ("syn", "ack", "rst", "syn_ack")
+# pass.max_server_core_increase compares the first flood with this long before it.
+CPU_BASELINE_S = 4
 
 
 def default_to(value: Any) -> Any:
@@ -70,6 +75,7 @@ class Fleet:
     standby_hold_s: PositiveCount | None = None
     max_reply_rate: PositiveCount | None = None
     max_unproven_reply_rate: PositiveCount | None = None
+    max_source_connection_rate: Annotated[float, SOURCE_RATE_RANGE] | None = None
     proven_sources: list[str] = default_to([])
 
     def get_node_count(self, role: Role) -> int:
@@ -115,7 +121,7 @@ class Sessions:
 
 @dataclass
 class Flood:
-    kind: Literal["syn", "replay", "ack", "rst", "malformed"]
+    kind: FloodKind
     interval_s: Interval
     rate_pps: NonNegative
     pulse_s: Interval | None = None
@@ -124,6 +130,17 @@ class Flood:
     source_prefixes: list[str] | None = None
     tuple_count: PositiveCount | None = None
     capacity_multiple: NonNegative | None = None
+    sent_twice: bool = False
+    idle_duration_s: NonNegative | None = None
+
+    def is_forged(self) -> bool:
+        return self.kind != "idle_connection"
+
+    def count_scheduled(self) -> float:
+        """Packets, or the mean number of bots."""
+        on_s, off_s = self.pulse_s or (1, 0)
+        period_count, remainder_s = divmod(self.interval_s[1] - self.interval_s[0], on_s + off_s)
+        return self.rate_pps * (period_count * on_s + min(remainder_s, on_s))
 
 
 @dataclass
@@ -181,10 +198,12 @@ class PassCriteria:
     min_refused_attempts: Count | None = None
     min_answered_capacity: Probability | None = None
     min_flood_answered: Probability | None = None
+    min_flood_screened: Probability | None = None
     min_killed_sessions_reset: Probability | None = None
     require_forged_timeouts: bool = False
     max_filter_cores: NonNegative | None = None
     max_filter_memory_mib: NonNegative | None = None
+    max_server_core_increase: NonNegative | None = None
 
 
 @dataclass
@@ -217,6 +236,7 @@ class Scenario:
     description: str = ""
     seed: Count = 1
     start_unix_time_s: NonNegative | None = None
+    peak_flood_pps: NonNegative | None = None
     fleet: Fleet = field(default_factory=Fleet)
     clients: Clients = field(default_factory=Clients)
     sessions: Sessions = field(default_factory=Sessions)
@@ -255,20 +275,28 @@ class Scenario:
         return self.lab.nodes == "simulated" and self.lab.filters != "dpdk"
 
     def is_memif_flood(self, flood: Flood) -> bool:
-        return self.lab.filters == "dpdk" and flood.kind == "syn"
+        return self.lab.filters == "dpdk" and flood.kind in MEMIF_FLOOD_KINDS
+
+    def list_forged_floods(self) -> list[Flood]:
+        return list(filter(Flood.is_forged, self.flood))
+
+    def list_bot_floods(self) -> list[Flood]:
+        return [flood for flood in self.flood if not flood.is_forged()]
 
     def get_peak_flood_rate(self) -> float:
-        return max(
-            (
-                sum(
-                    other.rate_pps
-                    for other in self.flood
-                    if other.interval_s[0] <= start < other.interval_s[1]
-                )
-                for start in (flood.interval_s[0] for flood in self.flood)
-            ),
-            default=0,
+        """Of forged packets."""
+        floods = self.list_forged_floods()
+        rates = (
+            sum(other.rate_pps for other in floods if other.interval_s[0] <= start < other.interval_s[1])
+            for start in (flood.interval_s[0] for flood in floods)
         )
+        return max(rates, default=0)
+
+    def set_peak_flood_rate(self, rate: float) -> None:
+        """Keeps the ratios of the forged entries. Their peak must be positive."""
+        factor = rate / self.get_peak_flood_rate()
+        for flood in self.list_forged_floods():
+            flood.rate_pps *= factor
 
     def get_peak_arrival_rate(self) -> float:
         return max((rate for _, rate in self.clients.arrival_rate), default=0)

@@ -54,6 +54,7 @@ LINUX_SERVER_FRAME_NS = RoleCpu(server=5000)
 LINUX_REQUEST_NS = RoleCpu(filter=4000, server=40_000)
 MAX_PLAYER_SEND_RATE = 100_000
 SENDS_PER_CONNECTION = 3
+BOT_COST_SHARE = 0.5  # of a connection: it has half the packets
 MAX_PACKETS_PER_SEND = 1000
 MEAN_FORGED_PACKET_SIZE = 60
 
@@ -79,8 +80,8 @@ def _count_packets_per_send(settings: LabSettings) -> float:
 
 
 def _estimate_packet_ns(flood: Flood, has_filter: bool, settings: LabSettings) -> RoleCpu:
-    """A filter answers SYNs, drops malformed packets, and passes the other kinds to the servers."""
-    is_segment = flood.kind not in ("syn", "malformed")
+    """A filter answers SYNs, drops malformed packets and SYN-ACKs, and passes the other kinds."""
+    is_segment = flood.kind not in ("syn", "malformed", "syn_ack")
     packets_per_send, is_linux = _count_packets_per_send(settings), settings.nodes == "linux"
     cost_ns = FORGED_PACKET_NS
     if flood.source != "random":
@@ -114,16 +115,16 @@ def _estimate_cores(scenario: Scenario, time_s: float) -> RoleCpu:
     """At `time_s`. `filter` is for one of the filters in the path."""
     filter_count = _count_filters_in_path(scenario, time_s)
     arrival_rate = [0, *(rate for start_s, rate in scenario.clients.arrival_rate if start_s <= time_s)][-1]
+    floods = [flood for flood in scenario.flood if flood.interval_s[0] <= time_s < flood.interval_s[1]]
+    arrival_rate += BOT_COST_SHARE * sum(flood.rate_pps for flood in floods if not flood.is_forged())
     request_rate = scenario.sessions.request_rate
     send_rate = min(SENDS_PER_CONNECTION * arrival_rate + request_rate, MAX_PLAYER_SEND_RATE)
     total_ns = CONNECTION_NS * arrival_rate + REQUEST_NS * request_rate + PLAYER_SEND_NS * send_rate
     total_ns += SERVER_NS * scenario.fleet.servers + FILTER_NS * filter_count
     if scenario.lab.nodes == "linux":
         total_ns += LINUX_REQUEST_NS * (SENDS_PER_CONNECTION * arrival_rate + request_rate)
-    for flood in scenario.flood:
-        if flood.interval_s[0] <= time_s < flood.interval_s[1]:
-            packet_ns = _estimate_packet_ns(flood, filter_count > 0, scenario.lab)
-            total_ns += packet_ns * flood.rate_pps
+    for flood in filter(Flood.is_forged, floods):
+        total_ns += _estimate_packet_ns(flood, filter_count > 0, scenario.lab) * flood.rate_pps
     cores = total_ns * 1e-9
     return replace(cores, filter=cores.filter / filter_count if filter_count else 0)
 
@@ -154,7 +155,7 @@ def _count_workers(scenario: Scenario, cores: RoleCpu, utilization: float) -> Wo
     return WorkerCounts(
         per_filter,
         settings.router_workers or router,
-        (settings.flood_workers or divide_load(cores.flood)) if scenario.flood else 0,
+        (settings.flood_workers or divide_load(cores.flood)) if scenario.list_forged_floods() else 0,
         settings.client_workers or divide_load(max(cores.clients, session_cores)),
     )
 

@@ -3,6 +3,7 @@ import asyncio
 import dataclasses
 import json
 import math
+from collections.abc import Callable
 from pathlib import Path
 
 from harness.errors import LabError
@@ -21,6 +22,7 @@ from runner.records import (
     ServerGroup,
     flatten_counters,
 )
+from runner.scenario import Flood
 from runner.schema import make_document
 
 MIN_SESSION_RATE = 5000
@@ -58,17 +60,12 @@ class Traffic:
         self._edges: list[str] = []
         self._router_lock = asyncio.Lock()
         self._targets: dict[str, object] = {}
+        self.handle_path_change: Callable[[int, bool], None] = lambda filter_index, is_in_path: None
 
     async def start(self, fleet: LocalFleet) -> None:
         if not self._machine.client_workers:
             return
         self._memif_gateway = fleet.memif_gateway
-        floods = [
-            dataclasses.replace(flood, rate_pps=0) if self._scenario.is_memif_flood(flood) else flood
-            for flood in self._scenario.flood
-        ]
-        plan = make_document(dataclasses.replace(self._scenario, flood=floods))
-        (self._directory / "plan.json").write_text(json.dumps(plan, indent=1))
         servers = fleet.get_tunnel_endpoints("server")
         edges = self._edges = await self._start_router("router", self._machine.router_workers, servers)
         self._routers[0].handle_event = self._handle_router_event
@@ -114,6 +111,12 @@ class Traffic:
     def _get_session_timeout_s(self) -> float:
         """For opening every session, and again for the final request on each."""
         return START_TIMEOUT_S + self._scenario.sessions.count / MIN_SESSION_RATE
+
+    def _write_plan(self, file_name: str, floods: list[Flood]) -> Path:
+        path = self._directory / file_name
+        plan = make_document(dataclasses.replace(self._scenario, flood=floods))
+        path.write_text(json.dumps(plan, indent=1))
+        return path
 
     async def _start_program(self, name: str, subcommand: str, options: dict[str, object]) -> Process:
         options = options | {
@@ -162,11 +165,16 @@ class Traffic:
 
     async def _start_flood(self, edges: list[str]) -> None:
         machines = [machine for machine in self._record.settings.inventory.machine if machine.flood_workers]
+        # An entry that another program sends keeps its index.
+        floods = [
+            item if item.is_forged() and not self._scenario.is_memif_flood(item) else Flood("syn", (0, 0), 0)
+            for item in self._scenario.flood
+        ]
         flood = self._generators["flood"] = await self._start_program(
             "flood",
             "flood",
             {
-                "plan": self._directory / "plan.json",
+                "plan": self._write_plan("flood-plan.json", floods),
                 "router": edges,
                 "workers": self._machine.flood_workers,
                 "generator-index": machines.index(self._machine),
@@ -185,7 +193,7 @@ class Traffic:
             "clients",
             "clients",
             {
-                "plan": self._directory / "plan.json",
+                "plan": self._write_plan("plan.json", self._scenario.flood),
                 "output": self._directory,
                 "listen": self._machine.address,
                 "workers": self._machine.client_workers,
@@ -206,6 +214,7 @@ class Traffic:
         time_s = self._clock.convert_monotonic_ns(event["monotonic_ns"])
         if event["event"] == "path":
             self._record.path_changes.append(PathChange(time_s, event["filter"], event["is_in_path"]))
+            self.handle_path_change(event["filter"], event["is_in_path"])
             if self._memif_gateway:
                 self._memif_gateway.follow_path(event)
         elif event["event"] == "servers":

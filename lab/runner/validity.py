@@ -76,7 +76,7 @@ def _list_deliveries(results: Results) -> Iterator[tuple[str, float, float]]:
         scheduled, sent = results.count_flood_packets(index)
         yield f"packets of flood[{index}] sent", sent, scheduled
     memif = results.sum_memif_counters()
-    yield "SYNs of the flood offered on memif", memif["flood_offered"], memif["flood_scheduled"]
+    yield "packets of the flood offered on memif", memif["flood_offered"], memif["flood_scheduled"]
     routed_count = memif["routed_sent"] + memif["routed_ring_drops"]
     yield "packets carried by the memif gateway", routed_count, routed_count + memif["lab_drops"]
     sent_count = results.sum_flood_counters()["packets_sent"] + results.sum_client_counters()["packets_sent"]
@@ -93,6 +93,11 @@ def _list_deliveries(results: Results) -> Iterator[tuple[str, float, float]]:
     is_started = connections["outcome"] != Outcome.NO_FREE_PORT
     is_connected = has_happened(connections["syn_ack_s"])
     yield "sessions opened", (is_connected & (kinds == Kind.SESSION)).sum(), scenario.sessions.count
+    for index, flood in enumerate(scenario.flood):
+        if not flood.is_forged():
+            is_selected = (kinds == Kind.BOT) & (connections["index"] == index)
+            expected_count = max(is_selected.sum(), _subtract_noise(flood.count_scheduled()))
+            yield f"bots of flood[{index}] started on time", (is_on_time & is_selected).sum(), expected_count
     for index, probe in enumerate(scenario.probe):
         is_selected = (kinds == Kind.PROBE) & (connections["index"] == index)
         yield f"connections of probe[{index}] started", (is_started & is_selected).sum(), probe.count

@@ -17,7 +17,7 @@ pytestmark = [pytest.mark.root, pytest.mark.real_time]
 SESSION_COUNT = 600
 SCENARIO = f"""
 duration_s = 7
-fleet = {{ servers = 2, filters = 2, server_clock_offsets_ms = [-2500, 2500], max_connections = 10 }}
+fleet = {{ servers = 2, filters = 2, server_clock_offsets_ms = [-2500, 2500] }}
 clients = {{ arrival_rate = [[0, 100]], lifetime_s = 0.1, response_bytes = 3000 }}
 sessions = {{ count = {SESSION_COUNT}, request_rate = 100 }}
 flood = [{{ kind = "syn", interval_s = [0, 7], rate_pps = 3000 }},
@@ -61,7 +61,7 @@ def test_sessions_survive_killed_daemons_and_a_destroyed_filter(tmp_path, server
     assert counters["server"]["gateway.to_node"] == pytest.approx(counters["router"]["to_servers"], rel=0.01)
     assert ("xdp_active" in counters["server"]) == (servers == "xdp")
     names = [note.partition(":")[0] for note in report["settings"]["not_applicable"]]
-    assert names == ["limit_cpu server 0 (0.1) at 1 s", "fleet.max_connections", "Linux's own handshake"]
+    assert names == ["limit_cpu server 0 (0.1) at 1 s", "Linux's own handshake"]
 
 
 @pytest.mark.slow
@@ -81,6 +81,26 @@ def test_moved_flows_lose_nothing_during_a_flood(tmp_path):
     assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P4", "P9")] == ["held"] * 4
     assert sum(check["name"].startswith("accepts of server") for check in report["checks"]) == 16
     assert report["counters"]["server"]["forwarding.forwarded"] > 1000
+
+
+BOT_SCENARIO = """
+duration_s = 3
+fleet = { servers = 1, filters = 0, max_connections = 300 }
+sessions = { count = 20, request_rate = 20 }
+flood = [{ kind = "idle_connection", interval_s = [0, 1], rate_pps = 600, idle_duration_s = 100 },
+         { kind = "syn_ack", interval_s = [0, 3], rate_pps = 500 }]
+clients = { arrival_rate = [[0, 0], [2, 100]], lifetime_s = 100 }
+pass = { min_success = 0 }
+"""
+
+
+@pytest.mark.slow
+def test_bots_fill_the_limit_of_several_application_processes_and_the_rest_is_reset(tmp_path):
+    report = run_scenario(tmp_path, scenario=BOT_SCENARIO)
+    figures, counters = report["figures"], report["counters"]["server"]
+    assert counters["application.accepted"] - counters["application.refused"] == 300
+    assert figures["failures"]["full_server_resets"] > 0 and figures["bots"]["reset_by_servers"] > 0
+    assert figures["forgeries"]["acks_delivered"] == 0
 
 
 @pytest.mark.slow
@@ -140,8 +160,11 @@ def test_spare_dpdk_filter_takes_over_and_undelivered_flood_is_not_answered(tmp_
         (path.append if change["is_in_path"] else path.remove)(change["filter_index"])
     assert changes[0]["filter_index"] == 0 and path == [1]
     flood, counters = report["figures"]["memif_flood"], report["counters"]
-    assert flood["offered"] == pytest.approx(45_000, rel=0.02)
-    assert flood["undelivered"] == pytest.approx(9 * flood["sent_to_servers"], rel=0.25)
+    assert flood["offered"] == pytest.approx(46_800, rel=0.02)
+    unfiltered_counts = counters["memif"]["flood_unfiltered"], counters["memif"]["flood_unfiltered_sent"]
+    assert flood["undelivered"] == pytest.approx(9.4 * unfiltered_counts[1], rel=0.25)
+    assert flood["undelivered"] + flood["sent_to_servers"] == (
+        unfiltered_counts[0] + counters["memif"]["flood_passed"])
     # The rest is in the dead filter's rings.
     assert 20_000 < flood["answered"] < flood["offered"] - flood["undelivered"] - flood["sent_to_servers"]
     assert counters["memif"]["flood_replies.0"] > 0 and counters["memif"]["flood_replies.1"] > 0

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -135,10 +136,65 @@ TEST_F(MemifTest, FloodHasNewTuplesFromItsPrefixesOnly) {
 
 TEST_F(MemifTest, CountsTheFloodThatFindsTheRingFullAndEnds) {
   const Population population(plan_);
-  MemifFlood flood(population, 0, 4);
-  for (double time_s = 0; !flood.is_finished(time_s); time_s += 1e-4) flood.send_due_frames(time_s, sender_);
-  EXPECT_EQ(flood.get_counters().sent.get(), kRingSize);
-  EXPECT_EQ(flood.get_counters().ring_drops.get(), 250'000 - kRingSize);
+  const std::deque<PacketForger> forgers = make_memif_forgers(population);
+  MemifFlood flood(forgers, 0.25, random_);
+  for (double time_s = 0; !flood.is_finished(time_s); time_s += 1e-4) {
+    flood.take_due_frames(time_s, {&sender_, &sender_});
+    flood.send_due_frames();
+  }
+  EXPECT_EQ(flood.get_counters(0).sent.get(), kRingSize);
+  EXPECT_EQ(flood.get_counters(0).ring_drops.get(), 250'000 - kRingSize);
+}
+
+TEST_F(MemifTest, SortsEntriesIntoRingsByTheSynFlag) {
+  plan_.floods.resize(4, plan_.floods[0]);
+  plan_.floods[1].kind = FloodKind::kSynAck;
+  plan_.floods[2].kind = FloodKind::kAck;
+  plan_.floods[3].kind = FloodKind::kRst;
+  const Population population(plan_);
+  const std::deque<PacketForger> forgers = make_memif_forgers(population);
+  MemifFlood flood(forgers, 1, random_);
+  flood.take_due_frames(1e-4, {.syns = nullptr, .segments = &sender_});
+  flood.send_due_frames();
+  for (const size_t index : {0, 1, 2, 3}) {
+    EXPECT_EQ(flood.get_counters(index).sent.get() != 0, index >= 2);
+    EXPECT_EQ(flood.get_counters(index).unfiltered.get() != 0, index < 2);
+  }
+}
+
+TEST_F(MemifTest, ForgesEveryKindOfSegmentFromEverySource) {
+  FloodPlan& flood = plan_.floods[0];
+  uint32_t passed_count = 0;
+  uint32_t segment_count = 0;
+  for (const auto& [kind, flags] : {std::pair<FloodKind, uint8_t>{FloodKind::kAck, kAck},
+                                    {FloodKind::kRst, kRst | kAck},
+                                    {FloodKind::kSynAck, kSyn | kAck}}) {
+    for (const FloodSource source : {FloodSource::kRandom, FloodSource::kClientAddresses}) {
+      for (const bool sent_twice : {false, true}) {
+        flood.kind = kind;
+        flood.source = source;
+        flood.sent_twice = sent_twice;
+        std::map<std::vector<uint8_t>, uint32_t> frame_counts;
+        std::set<uint32_t> acknowledgements;
+        exchange_frames([&](uint8_t* frame, uint32_t& size) {
+          const PacketView packet{frame + kEthernetHeaderSize, size - kEthernetHeaderSize};
+          Segment segment;
+          ASSERT_EQ(parse_segment(packet, segment), ParseStatus::kOk);
+          EXPECT_TRUE(has_valid_checksums(packet.data, segment));
+          EXPECT_EQ(segment.flags, flags);
+          const uint16_t port = segment.flow.source_port;
+          EXPECT_TRUE(flood.kind == FloodKind::kSynAck ? port == 80 || port == 443
+                                                       : port >= kFirstClientPort);
+          acknowledgements.insert(segment.acknowledgement);
+          ++frame_counts[{frame, frame + size}];
+        });
+        for (const auto& [frame, count] : frame_counts) EXPECT_EQ(count, sent_twice ? 2U : 1U);
+        EXPECT_EQ(acknowledgements.size(), frame_counts.size());
+        EXPECT_EQ(counters_.passed_flood_frames.get(), passed_count += kRingSize);
+        EXPECT_EQ(counters_.passed_segments.get(), segment_count += flood.has_syn_flag() ? 0 : kRingSize);
+      }
+    }
+  }
 }
 
 TEST_F(MemifTest, RefusesAFrameLargerThanItsBuffer) {

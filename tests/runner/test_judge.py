@@ -550,3 +550,46 @@ def test_server_accepts_nothing_after_its_removal_and_half_a_share_after_its_ins
         sample.connections_accepted = 500 * min(sample.time_s, 5) + accept_rate * max(0, sample.time_s - 5)
     checks = run.judge().checks
     assert [check.has_passed for check in checks if check.name.startswith("accepts of")] == [has_passed]
+
+
+def test_bots_are_outside_every_ratio_and_count(run):
+    run.scenario.flood.append(Flood("idle_connection", (0, DURATION_S), 20, idle_duration_s=1))
+    run.machine.flood_totals.append(FloodTotals(0, 0))
+    run.scenario.probe = []
+    bots = run.connections[FIRST_PROBE:]
+    bots[["kind", "index", "acknowledged_s", "response_s"]] = (Kind.BOT, 2, math.nan, math.nan)
+    bots["outcome"][::2] = Outcome.RESET
+    figures = run.check_failures().figures
+    assert (figures.attempts.count, figures.forgeries.accepts) == (ATTEMPT_COUNT, 0)
+    assert (figures.bots.completed, figures.bots.reset_by_servers) == (PROBE_COUNT, PROBE_COUNT // 2)
+
+    run.add_event(3, "insert", "server")
+    for sample in run.server_samples:
+        sample.connections_accepted, sample.connections_with_data = 500 * sample.time_s, 240 * sample.time_s
+    run.check_failures("accepts of server 0 after its insert at 3 s")
+    bots["first_syn_s"] += 1
+    run.check_invalid("bots of flood[2] started on time")
+
+
+@pytest.mark.parametrize("limit, failed_names", [(1.6, []), (1.4, ["server core increase"])])
+def test_server_core_increase_counts_the_applications_and_not_the_gateways(run, limit, failed_names):
+    run.scenario.flood[0].interval_s, run.criteria.max_server_core_increase = (5, 9), limit
+    for sample in run.machine.usage_samples:
+        flood_s = min(max(0, sample.time_s - 5), 4)
+        start_up_s = 50 * min(sample.time_s, 1)
+        sample.cpu_seconds |= {"server": start_up_s + 3 * sample.time_s + flood_s, "application": flood_s / 2,
+                               "gateway": 9 * flood_s}
+    assert run.check_failures(*failed_names).figures.server_core_increase == pytest.approx(1.5)
+
+
+@pytest.mark.parametrize("leak_time_s", [2, 7])
+@pytest.mark.parametrize("leak_count, failed_names", [
+    (900, []), (1100, ["flood screened in the worst window"])])
+def test_every_second_must_be_screened(run, leak_time_s, leak_count, failed_names):
+    run.scenario.lab.filters, run.criteria.min_flood_screened = "dpdk", 0.99
+    run.machine.memif_samples = [
+        CounterSample(time_s, {"segments_sent": 10**5 * max(0, time_s - 2),
+                               "segments_passed": leak_count * (time_s > leak_time_s)})
+        for time_s in numpy.arange(0, DURATION_S, 0.5)
+    ]
+    assert run.check_failures(*failed_names).figures.memif_flood.screened_share > 0.998

@@ -11,6 +11,7 @@ from runner.schema import make_document
 from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 
 DEMO_PATH = SCENARIO_DIRECTORY / "demo.toml"
+BOTS = "kind = 'idle_connection', interval_s = [4, 8], rate_pps = 1000, idle_duration_s = 1"
 INVENTORY = """
 machine = [
     { name = "a", address = "127.0.0.2", base_port = 20000, servers = 59, filters = 1 },
@@ -50,6 +51,12 @@ def test_shipped_scenario_survives_a_round_trip(path):
         ("event.0.action='rehash'", "rehash takes no nodes"),
         ("event.0.action='limit_cpu'", "missing key event[0].value"),
         ("event.0.at_s=-1", "event[0].at_s is -1; it must be at least 0"),
+        ("flood.0.kind='idle_connection'", "missing key flood[0].idle_duration_s"),
+        ("flood.0.idle_duration_s=1", "flood[0].idle_duration_s does not apply to syn"),
+        (f"flood=[{{{BOTS}, tuple_count = 5}}]", "flood[0].tuple_count does not apply to idle_connection"),
+        (f"flood=[{{{BOTS}, source_prefixes = ['10.0.0.0/8']}}]", "lab addresses must be within"),
+        ("fleet.max_source_connection_rate=0", "it must be at least 0.001"),
+        ("pass.min_flood_screened=0.99", "needs --filters dpdk"),
         ("event.99.at_s=1", "expected KEY=TOML_VALUE"),
     ],
 )
@@ -69,6 +76,24 @@ def test_scaling_changes_rates_and_counts_but_not_times():
     assert (scaled.fleet.max_connections, scaled.event[0].value) == (100, 0.2)
     assert (scaled.duration_s, scaled.fleet.servers) == (original.duration_s, original.fleet.servers)
     assert scale_scenario(original, 1) == original
+
+
+def test_scaling_covers_bots_and_limits_and_bots_are_not_forged():
+    overrides = [f"flood=[{{{BOTS}}}]", "fleet.max_source_connection_rate=5",
+                 "pass.max_server_core_increase=2"]
+    scaled = scale_scenario(load_scenario(DEMO_PATH, overrides), 0.1)
+    assert (scaled.fleet.max_source_connection_rate, scaled.pass_.max_server_core_increase) == (0.5, 0.2)
+    assert (scaled.flood[0].rate_pps, scaled.flood[0].idle_duration_s) == (100, 1)
+    assert scaled.get_peak_flood_rate() == 0
+    with pytest.raises(InputError, match=re.escape("needs a flood[0] that starts from 4 s on")):
+        load_scenario(DEMO_PATH, [*overrides, "flood.0.interval_s=[3, 8]"])
+
+
+def test_mixed_flood_keeps_its_shares_at_another_rate():
+    scenario = load_scenario(SCENARIO_DIRECTORY / "mixed-flood.toml", ["peak_flood_pps=1000"])
+    rates = [sum(flood.rate_pps for flood in scenario.flood if flood.kind in kinds)
+             for kinds in (["syn"], ["ack"], ["rst", "syn_ack"])]
+    assert rates == pytest.approx([500, 400, 100])
 
 
 def test_workers_fit_the_cores_and_yield_to_the_scenario():

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <utility>
 
 #include "base/endpoint.hpp"
 #include "base/system_call.hpp"
@@ -34,8 +35,11 @@ FileDescriptor create_listener(const Endpoint& service) {
 
 }  // namespace
 
-SocketApplication::SocketApplication(std::span<const Endpoint> services)
-    : epoll_(check_system_call(epoll_create1(0), "epoll_create1")) {
+SocketApplication::SocketApplication(std::span<const Endpoint> services, uint64_t max_connections,
+                                     std::atomic<uint64_t>& open_count)
+    : max_connections_(max_connections),
+      open_count_(open_count),
+      epoll_(check_system_call(epoll_create1(0), "epoll_create1")) {
   for (const Endpoint& service : services) add_socket(create_listener(service), true);
 }
 
@@ -48,6 +52,7 @@ void SocketApplication::serve_clients(const std::stop_token& stop_token) {
       if (socket.is_listener) {
         accept_connections(event.data.fd);
       } else if (!serve_connection(socket)) {
+        --open_count_;
         socket = {};
       }
     }
@@ -70,9 +75,24 @@ void SocketApplication::accept_connections(int listener) {
   while (true) {
     const int descriptor = accept4(listener, nullptr, nullptr, SOCK_NONBLOCK);
     if (descriptor < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return;
-    add_socket(FileDescriptor(check_system_call(descriptor, "cannot accept a connection")), false);
-    accepted_count_.add();
+    FileDescriptor connection(check_system_call(descriptor, "cannot accept a connection"));
+    counters_.accepted.add();
+    if (reserve_connection()) {
+      add_socket(std::move(connection), false);
+    } else {
+      counters_.refused.add();
+      constexpr linger kResetOnClose{1, 0};
+      check_system_call(setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &kResetOnClose, sizeof(kResetOnClose)),
+                        "setsockopt SO_LINGER");
+    }
   }
+}
+
+bool SocketApplication::reserve_connection() {
+  for (uint64_t count = open_count_; count < max_connections_;) {
+    if (open_count_.compare_exchange_weak(count, count + 1)) return true;
+  }
+  return false;
 }
 
 bool SocketApplication::serve_connection(Socket& connection) {
@@ -83,6 +103,7 @@ bool SocketApplication::serve_connection(Socket& connection) {
   std::array<uint8_t, 16384> buffer;
   const ssize_t size = recv(connection.descriptor.get(), buffer.data(), buffer.size(), 0);
   if (size <= 0) return size < 0 && errno == EAGAIN;
+  if (!std::exchange(connection.has_data, true)) counters_.with_data.add();
   output_.clear();
   for (std::span<const uint8_t> input(buffer.data(), size); !input.empty();) {
     if (const std::optional<GameResponse> response = connection.parser.parse_request(input)) {

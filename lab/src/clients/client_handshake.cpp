@@ -37,11 +37,15 @@ SynFields ClientHost::get_syn_fields(const Connection& connection) const {
 
 void ClientHost::send_syn(Connection& connection) {
   ConnectionRecord& record = connection.record;
-  if (record.syn_count == kSynIntervalsMs.size()) {
+  // A bot sends one SYN, and waits for as long as a player does after its last.
+  const bool is_bot = connection.purpose == Purpose::kBot;
+  if (record.syn_count == (is_bot ? 1 : kSynIntervalsMs.size())) {
     record.outcome = ConnectionOutcome::kConnectTimeout;
     return;
   }
-  connection.state_deadline_ms = now_ms_ + kSynIntervalsMs[record.syn_count++];
+  connection.state_deadline_ms =
+      now_ms_ + (is_bot ? kSynIntervalsMs.back() : kSynIntervalsMs[record.syn_count]);
+  ++record.syn_count;
   const uint32_t size = write_syn(get_syn_fields(connection), packet_buffer_.data());
   delay_packet(connection, connection.route, {packet_buffer_.data(), size});
 }
@@ -148,6 +152,7 @@ void ClientHost::send_completion(uint32_t index) {
   connection.record.completion_s = now_s_;
   --connecting_count_;
   decrement_gauge(counters_.handshakes_in_flight);
+  if (connection.purpose == Purpose::kBot) return complete_bot_handshake(index);
 
   const bool is_session = connection.purpose == Purpose::kSession;
   const std::span<const uint32_t> write_sizes =

@@ -1,6 +1,8 @@
 // The life cycle of a connection: creation, timers, outcome and record.
 #include "clients/client_host.hpp"
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "router/ecmp.hpp"
 
@@ -12,12 +14,13 @@ constexpr uint32_t kTimeWaitMs = 2000;
 constexpr int64_t kCloseTimeoutMs = 30'000;
 // Challenge ACKs and resets for forged traffic, per worker and millisecond.
 constexpr uint32_t kUnsolicitedRepliesPerMs = 16;
+constexpr size_t kBotAddressBitCount = 1 << 24;
 constexpr uint32_t kMaxZipfDrawCount = 256;
 constexpr uint32_t kMaxUniformDrawCount = 1024;
 
 ConnectionKind get_connection_kind(Purpose purpose) {
   constexpr std::array kKinds{ConnectionKind::kAttempt, ConnectionKind::kSession, ConnectionKind::kProbe,
-                              ConnectionKind::kAuxiliary};
+                              ConnectionKind::kAuxiliary, ConnectionKind::kBot};
   return kKinds[static_cast<size_t>(purpose)];
 }
 
@@ -43,6 +46,7 @@ ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& de
       table_(expected_connection_count),
       timers_(now_ns / kNanosecondsPerMillisecond, expected_connection_count),
       ports_(population.get_address_count()),
+      bot_address_bits_(std::ranges::all_of(plan_.floods, &FloodPlan::is_forged) ? 0 : kBotAddressBitCount),
       expected_bytes_(UINT16_MAX),
       packet_buffer_(kMaxHeadersSize + UINT16_MAX) {
   advance_time(now_ns);
@@ -90,19 +94,11 @@ void ClientHost::open_session(uint32_t session_index, const SessionTuple& tuple)
 }
 
 void ClientHost::open_connection(const ScheduledConnection& scheduled) {
+  if (scheduled.purpose == Purpose::kBot) return open_bot(scheduled);
   if (scheduled.purpose == Purpose::kAttempt) counters_.attempts.add();
   if (scheduled.purpose == Purpose::kProbe) counters_.probes.add();
   const std::optional<uint32_t> address_index = find_free_address(scheduled.address_index);
-  if (!address_index) {
-    if (scheduled.purpose == Purpose::kAttempt) counters_.attempts_failed.add();
-    write_record({.scheduled_s = start_s_ + scheduled.time_s,
-                  .end_s = now_s_,
-                  .index = scheduled.index,
-                  .address_index = scheduled.address_index,
-                  .kind = get_connection_kind(scheduled.purpose),
-                  .outcome = ConnectionOutcome::kNoFreePort});
-    return;
-  }
+  if (!address_index) return record_missing_port(scheduled);
   const Address& address = population_.get_address(*address_index);
   const Flow flow = make_flow(address, ports_.allocate_port(*address_index),
                               population_.draw_service(get_family(address), random_));
@@ -113,6 +109,16 @@ void ClientHost::open_connection(const ScheduledConnection& scheduled) {
   if (scheduled.purpose == Purpose::kReplaySource) connection.record.rtt_s = 0;
   if (has_probe_mode(connection, ProbeMode::kReuseTuple)) connection.record.kind = ConnectionKind::kAuxiliary;
   start_handshake(index);
+}
+
+void ClientHost::record_missing_port(const ScheduledConnection& scheduled) {
+  if (scheduled.purpose == Purpose::kAttempt) counters_.attempts_failed.add();
+  write_record({.scheduled_s = start_s_ + scheduled.time_s,
+                .end_s = now_s_,
+                .index = scheduled.index,
+                .address_index = scheduled.address_index,
+                .kind = get_connection_kind(scheduled.purpose),
+                .outcome = ConnectionOutcome::kNoFreePort});
 }
 
 // `address_index` if it has a free port, or else another address of its family in this shard.
@@ -171,6 +177,7 @@ void ClientHost::handle_state_deadline(uint32_t index) {
     case State::kHoldingCompletion:
       return send_completion(index);
     case State::kEstablished: {
+      if (connection.purpose == Purpose::kBot) return reset_bot(index);
       if (connection.record.kind == ConnectionKind::kAuxiliary && connection.purpose == Purpose::kProbe) {
         return end_connection(index);
       }
@@ -223,7 +230,7 @@ void ClientHost::end_connection(uint32_t index) {
   if (record.kind == ConnectionKind::kAuxiliary && connection.purpose == Purpose::kProbe) {
     return abandon_connection(index);
   }
-  ports_.release_port(record.address_index, record.flow.source_port);
+  if (record.kind != ConnectionKind::kBot) ports_.release_port(record.address_index, record.flow.source_port);
   table_.erase(index);
 }
 
@@ -252,6 +259,7 @@ void ClientHost::abandon_connection(uint32_t index) {
 
 void ClientHost::count_failure(const Connection& connection) {
   const ConnectionRecord& record = connection.record;
+  if (record.kind == ConnectionKind::kBot) return;
   const bool had_response = !std::isnan(record.response_s);
   if (record.kind == ConnectionKind::kAttempt && !had_response) counters_.attempts_failed.add();
   if (record.kind == ConnectionKind::kSession) {

@@ -49,6 +49,8 @@ class ClientHost {
   int64_t get_next_deadline_ns(int64_t limit_ns) const;
   // Connections that have not sent their first request yet, plus unanswered requests.
   size_t get_outstanding_count() const { return connecting_count_ + pending_request_count_; }
+  // Spreads the resets of the remaining bots, and returns the time by which all have crossed the path.
+  int64_t schedule_bot_resets();
   // Records the connections that are still open.
   void finish_run();
 
@@ -131,6 +133,7 @@ class ClientHost {
   void abandon_connection(uint32_t index);
   void record_connection(Connection& connection);
   void write_record(ConnectionRecord record);
+  void record_missing_port(const ScheduledConnection& scheduled);
   void count_failure(const Connection& connection);
   const ProbePlan* get_probe(const Connection& connection) const;
   bool has_probe_mode(const Connection& connection, ProbeMode mode) const;
@@ -144,6 +147,15 @@ class ClientHost {
   uint32_t move_to_other_port(uint32_t index, uint32_t address_index);
   void send_completion(uint32_t index);
   SynFields get_syn_fields(const Connection& connection) const;
+
+  // client_bots.cpp
+  void open_bot(const ScheduledConnection& scheduled);
+  void complete_bot_handshake(uint32_t index);
+  void reset_bot(uint32_t index);
+  size_t get_bot_address_bit(uint32_t last_address_word) const {
+    return scale_to_range(static_cast<uint32_t>(mix_bits(last_address_word)),
+                          static_cast<uint32_t>(bot_address_bits_.size()));
+  }
 
   // client_requests.cpp
   void send_session_request(const SessionRequest& request);
@@ -180,6 +192,7 @@ class ClientHost {
   ConnectionTable<Connection> table_;  // keyed by the flow from the service to the client
   TimerWheel timers_;
   PortAllocator ports_;
+  std::vector<bool> bot_address_bits_;  // a Bloom filter, which spares most replies to forged SYNs a lookup
   QueuePool<PendingRequest> requests_;
   size_t connecting_count_ = 0;
   size_t pending_request_count_ = 0;

@@ -18,8 +18,11 @@ void ClientHost::receive_packets(std::span<const PacketView> packets) {
   std::array<PacketView, kMaxBatchSize> candidates;
   size_t candidate_count = 0;
   uint32_t discarded_syn_ack_count = 0;
+  const bool has_bots = !bot_address_bits_.empty();
   for (const PacketView packet : packets) {
-    if (population_.may_contain_address(load_last_destination_word(packet))) [[unlikely]] {
+    const uint32_t word = load_last_destination_word(packet);
+    if (population_.may_contain_address(word) || (has_bots && bot_address_bits_[get_bot_address_bit(word)]))
+        [[unlikely]] {
       candidates[candidate_count++] = packet;
     } else {
       discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack_reply(packet));
@@ -119,8 +122,9 @@ void ClientHost::delay_packet(Connection& connection, Route route, PacketView pa
   int64_t due_ns = now_ns_ + convert_to_nanoseconds(connection.record.rtt_s / 2);
   const PathImpairments& impairments = plan_.clients.impairments;
   if (!std::isnan(start_s_)) {
-    const bool is_player = connection.purpose == Purpose::kAttempt || connection.purpose == Purpose::kSession;
-    if (is_player && random_.draw_bernoulli(impairments.loss)) {
+    const bool has_loss =
+        connection.purpose != Purpose::kProbe && connection.purpose != Purpose::kReplaySource;
+    if (has_loss && random_.draw_bernoulli(impairments.loss)) {
       connection.last_impairment_s = now_s_;
       return;
     }
@@ -154,6 +158,8 @@ void ClientHost::TcpAdapter::send_selective_ack(const Segment& segment, Sequence
   host_.send_segment(connection_, segment, nullptr, received_range);
 }
 
-bool ClientHost::TcpAdapter::allow_challenge_ack() { return host_.take_unsolicited_reply_token(); }
+bool ClientHost::TcpAdapter::allow_challenge_ack() {
+  return connection_.purpose == Purpose::kBot || host_.take_unsolicited_reply_token();
+}
 
 }  // namespace syntick::lab

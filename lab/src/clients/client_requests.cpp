@@ -99,17 +99,19 @@ void ClientHost::handle_first_response(Connection& connection) {
       lifetime_s = random_.draw_exponential(plan_.clients.lifetime_s);
       break;
     case ConnectionKind::kAuxiliary:
+    case ConnectionKind::kBot:
       break;
   }
   connection.state_deadline_ms = now_ms_ + std::llround(lifetime_s * 1000);
 }
 
 void ClientHost::TcpAdapter::deliver_bytes(std::span<const uint8_t> bytes) {
-  host_.verify_response_bytes(connection_, bytes);
+  if (connection_.purpose != Purpose::kBot) host_.verify_response_bytes(connection_, bytes);
 }
 
 void ClientHost::TcpAdapter::deliver_end_of_stream() {
-  if (connection_.state != State::kClosing) connection_.record.outcome = ConnectionOutcome::kWrongByte;
+  if (connection_.state != State::kClosing && connection_.purpose != Purpose::kBot)
+    connection_.record.outcome = ConnectionOutcome::kWrongByte;
 }
 
 }  // namespace syntick::lab

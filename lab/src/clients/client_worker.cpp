@@ -32,6 +32,11 @@ size_t estimate_transient_connection_count(const Plan& plan, uint32_t shard_coun
     count = std::max(count, step.rate * std::min(plan.clients.lifetime_s + kOverheadS, plan.duration_s));
   }
   for (const ProbePlan& probe : plan.probes) count += probe.count;
+  for (const FloodPlan& flood : plan.floods) {
+    if (!flood.is_forged())
+      count += std::min(flood.count_due_packets(kMaxPlanTimeS),
+                        flood.rate_pps * (flood.idle_duration_s + kOverheadS));
+  }
   return static_cast<size_t>(std::min(count * kShardImbalance / shard_count, kMaxCount));
 }
 
@@ -140,6 +145,9 @@ int64_t ClientWorker::advance_phase(int64_t now_ns) {
       }
       return now_ns + convert_to_nanoseconds(std::min(next_time_s - time_s, convert_to_seconds(kMaxSleepNs)));
     }
+    case Phase::kResettingBots:
+      if (now_ns >= end_ns_) phase_ = Phase::kFinished;
+      break;
     case Phase::kFinished:
       break;
   }
@@ -164,8 +172,12 @@ bool ClientWorker::advance_sweep(int64_t now_ns) {
   }
   host_.send_session_requests(due_requests_);
   if (sweep_.is_finished() && host_.get_outstanding_count() == 0) {
-    phase_ = is_opening ? Phase::kAwaitingStart : Phase::kFinished;
-    if (is_opening) context_.report_ready();
+    phase_ = is_opening ? Phase::kAwaitingStart : Phase::kResettingBots;
+    if (is_opening) {
+      context_.report_ready();
+    } else {
+      end_ns_ = host_.schedule_bot_resets();
+    }
   }
   return sweep_.is_finished();
 }
@@ -175,7 +187,7 @@ double ClientWorker::start_due_traffic(double time_s) {
   for (uint32_t count = 0;
        count < kMaxStartsPerIteration && connection_schedule_.get_next_time_s() <= time_s;) {
     const ScheduledConnection scheduled = connection_schedule_.pop_connection();
-    if (!shard_.owns_address(context_.population.get_address(scheduled.address_index))) continue;
+    if (!shard_.owns_address(scheduled.address)) continue;
     host_.open_connection(scheduled);
     ++count;
   }

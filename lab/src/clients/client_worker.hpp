@@ -42,7 +42,14 @@ class ClientWorker {
   void run(const std::stop_token& stop_token);
 
  private:
-  enum class Phase : uint8_t { kOpeningSessions, kAwaitingStart, kRunning, kSendingFinalRequests, kFinished };
+  enum class Phase : uint8_t {
+    kOpeningSessions,
+    kAwaitingStart,
+    kRunning,
+    kSendingFinalRequests,
+    kResettingBots,
+    kFinished
+  };
 
   void connect_targets(const ClientTargets& targets);
   bool receive_packets();
@@ -69,6 +76,7 @@ class ClientWorker {
   Phase phase_ = Phase::kOpeningSessions;
   SessionSweep sweep_{0, 0};
   int64_t start_ns_ = 0;
+  int64_t end_ns_ = 0;  // of kResettingBots
 };
 
 }  // namespace syntick::lab

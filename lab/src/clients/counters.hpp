@@ -14,6 +14,8 @@ struct alignas(64) ClientCounters {
   Counter attempts_failed;
   Counter probes;
   Counter probes_succeeded;
+  Counter bots;
+  Counter bots_connected;
   Counter requests;
   Counter responses;
   Counter broken_connections;
@@ -39,6 +41,8 @@ inline constexpr std::pair<const char*, Counter ClientCounters::*> kClientCounte
     {"attempts_failed", &ClientCounters::attempts_failed},
     {"probes", &ClientCounters::probes},
     {"probes_succeeded", &ClientCounters::probes_succeeded},
+    {"bots", &ClientCounters::bots},
+    {"bots_connected", &ClientCounters::bots_connected},
     {"requests", &ClientCounters::requests},
     {"responses", &ClientCounters::responses},
     {"broken_connections", &ClientCounters::broken_connections},

@@ -18,7 +18,10 @@ enum class ConnectionKind : uint8_t {
   kSession,    // opened before t = 0
   kProbe,      // from a probe entry
   kAuxiliary,  // the abandoned first connection of a reuse_tuple probe, or the source of a replay flood
+  kBot,        // from a flood of the kind idle_connection
 };
+
+inline constexpr uint32_t kNoAddressIndex = UINT32_MAX;
 
 // Values from kReset on mean a broken connection. They may follow a correct response.
 enum class ConnectionOutcome : uint8_t {
@@ -43,7 +46,7 @@ struct ConnectionRecord {
   uint64_t tuple_hash = 0;         // the router's ECMP hash of `flow`
   Flow flow{};                     // client to service: 16 + 16 address bytes, 2 + 2 port bytes
   uint32_t index = 0;              // of the session, the probe entry or the flood entry
-  uint32_t address_index = 0;      // in the address pool
+  uint32_t address_index = 0;      // in the address pool; kNoAddressIndex for a bot
   float rtt_s = 0;
   uint32_t sent_segment_count = 0;  // after the SYNs, retransmissions included
   uint16_t mss = 0;

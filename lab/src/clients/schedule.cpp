@@ -33,6 +33,11 @@ ConnectionSchedule::ConnectionSchedule(const Population& population)
   }
   for (uint32_t index = 0; index < plan_.floods.size(); ++index) {
     const FloodPlan& flood = plan_.floods[index];
+    if (flood.kind == FloodKind::kIdleConnection && flood.rate_pps != 0) {
+      add_source(Purpose::kBot, index, 0, 0);
+      sources_.back().bot_addresses = std::make_shared<BotAddresses>(population, index);
+      draw_next_bot(sources_.back());
+    }
     if (flood.kind != FloodKind::kReplay) continue;
     add_source(Purpose::kReplaySource, index, std::max(0.0, flood.interval.start_s - kReplayLeadS), 1);
   }
@@ -41,10 +46,16 @@ ConnectionSchedule::ConnectionSchedule(const Population& population)
 
 ScheduledConnection ConnectionSchedule::pop_connection() {
   Source& source = sources_[next_source_];
-  const Family family = population_.draw_family(source.random);
-  const ScheduledConnection connection{source.time_s, source.purpose, source.index,
-                                       population_.draw_address_index(family, source.random)};
-  advance_source(source);
+  ScheduledConnection connection{source.time_s, source.purpose, source.index, kNoAddressIndex};
+  if (source.purpose == Purpose::kBot) {
+    connection.address = source.bot_addresses->draw_address(source.random);
+    draw_next_bot(source);
+  } else {
+    connection.address_index =
+        population_.draw_address_index(population_.draw_family(source.random), source.random);
+    connection.address = population_.get_address(connection.address_index);
+    advance_source(source);
+  }
   select_next_source();
   return connection;
 }
@@ -80,6 +91,13 @@ void ConnectionSchedule::draw_next_batch(Source& source) {
     }
   }
   source.time_s = kEndOfSchedule;
+}
+
+void ConnectionSchedule::draw_next_bot(Source& source) const {
+  const FloodPlan& flood = plan_.floods[source.index];
+  source.due_count += source.random.draw_exponential(1);
+  source.time_s = flood.find_due_time_s(source.due_count);
+  if (source.time_s >= flood.interval.end_s) source.time_s = kEndOfSchedule;
 }
 
 void ConnectionSchedule::select_next_source() {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <limits>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "clients/bot_addresses.hpp"
 #include "clients/records.hpp"
 #include "model/population.hpp"
 
@@ -12,17 +14,18 @@ namespace syntick::lab {
 
 inline constexpr double kEndOfSchedule = std::numeric_limits<double>::infinity();
 
-enum class Purpose : uint8_t { kAttempt, kSession, kProbe, kReplaySource };
+enum class Purpose : uint8_t { kAttempt, kSession, kProbe, kReplaySource, kBot };
 
 struct ScheduledConnection {
   double time_s;
   Purpose purpose;
-  uint32_t index;  // of the probe entry or the flood entry
-  uint32_t address_index;
+  uint32_t index;          // of the probe entry or the flood entry
+  uint32_t address_index;  // in the pool; kNoAddressIndex for a bot
+  Address address{};       // only from ConnectionSchedule
 };
 
-// The arrivals, probes and replay sources of the whole plan. Every worker draws the same schedule and skips
-// the addresses of other shards, so the traffic does not depend on the number of workers.
+// The arrivals, probes, bots and replay sources of the whole plan. Every worker draws the same schedule and
+// skips the addresses of other shards, so the traffic does not depend on the number of workers.
 class ConnectionSchedule {
  public:
   explicit ConnectionSchedule(const Population& population);
@@ -37,10 +40,13 @@ class ConnectionSchedule {
     Random random;
     double time_s;
     uint32_t remaining_count;  // of the batch or the entry
+    double due_count = 0;      // of bots: FloodPlan::count_due_packets() at time_s
+    std::shared_ptr<const BotAddresses> bot_addresses{};
   };
 
   void advance_source(Source& source);
   void draw_next_batch(Source& source);
+  void draw_next_bot(Source& source) const;
   void select_next_source();
 
   const Population& population_;

@@ -1,4 +1,4 @@
-// syntick-lab application --service ADDR:PORT...
+// syntick-lab application --service ADDR:PORT... [--max-connections N] [--count-file PATH]
 //
 // Serves the game protocol on kernel sockets, in a lab namespace. Several processes may share the services.
 //
@@ -6,7 +6,7 @@
 //   {"command":"stats"}
 // Events:
 //   {"event":"listening"}
-//   {"event":"stats","counters":{"accepted":N}}
+//   {"event":"stats","counters":{"accepted":N,"refused":N,"with_data":N}}
 #pragma once
 
 namespace CLI {

@@ -57,6 +57,8 @@ void run_flood(const FloodOptions& options) {
   for (const std::string& router : options.routers) routers.push_back(options.parse_target(router));
   const Population population(read_plan(options.plan_path));
   const Plan& plan = population.get_plan();
+  if (!std::ranges::all_of(plan.floods, &FloodPlan::is_forged))
+    throw InputError(R"(a flood of the kind "idle_connection" belongs to the clients' plan only)");
   std::deque<FloodEntry> entries;
   for (uint32_t index = 0; index < plan.floods.size(); ++index) entries.emplace_back(population, index);
 

@@ -41,7 +41,7 @@ MacAddress parse_mac_address(const std::string& text) {
 Plan read_frame_plan(const std::string& path) {
   Plan plan = read_plan(path);
   for (const FloodPlan& flood : plan.floods) {
-    if (flood.kind == FloodKind::kReplay || flood.kind == FloodKind::kMalformed)
+    if (flood.kind == FloodKind::kReplay || flood.kind > FloodKind::kRst)
       throw InputError(fmt::format(R"({}: frame-flood sends only the kinds "syn", "ack" and "rst")", path));
   }
   return plan;

@@ -13,7 +13,9 @@
 //   {"event":"stats","monotonic_ns":N,"counters":{...}}
 // Counters of the flood: flood_scheduled; flood_offered, which includes flood_ring_drops and flood_unfiltered
 // (no filter in the path), of which flood_unfiltered_sent went to the edge; flood_replies, wrong_replies and
-// flood_passed, of which flood_passed_undelivered went no further. NAME.I is the part of filter worker I.
+// flood_passed, of which flood_passed_undelivered went no further. flood_offered.KIND is the part of one
+// kind, and flood_replies.I that of filter worker I. Of the forged ACKs and RSTs alone: segments_sent into
+// the rings, and segments_passed.
 // Of the router's frames: routed_sent, routed_ring_drops, and lab_drops in this process's own queues.
 // Of the workers' time: send_ns, receive_ns and stall_ns.
 #pragma once

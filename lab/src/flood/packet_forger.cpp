@@ -77,7 +77,7 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
 
   Template result{};
   uint8_t* bytes = result.packet.bytes.data();
-  if (is_syn && has_options) {
+  if (flood_.has_syn_flag() && has_options) {
     result.packet.size = write_syn(fields, bytes);
   } else {
     Segment segment = make_syn_segment(fields);
@@ -89,11 +89,12 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
   Segment parsed;
   Random unused_random(0);
   parse_segment(result.packet.get_view(), parsed);
+  if (flood_.kind == FloodKind::kSynAck) parsed.flags = kSyn | kAck;
   result.packet.size = shape.write_syn(parsed, bytes, unused_random, bytes);
   parse_segment(result.packet.get_view(), parsed);
 
   const uint32_t tcp_offset = parsed.tcp_offset;
-  const uint32_t option_offset = is_syn ? layout.timestamp_offset : kAckTimestampOffset;
+  const uint32_t option_offset = flood_.has_syn_flag() ? layout.timestamp_offset : kAckTimestampOffset;
   result.tcp_offset = tcp_offset;
   // Without timestamps, zeros are stored where the sequence numbers will be.
   result.timestamp_offset = tcp_offset + 4;
@@ -156,7 +157,14 @@ SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow g
     fill_template<Family::kIpv6>(get_flow(index, Family::kIpv6), random, packets[index]);
 }
 
-[[gnu::flatten]] void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
+void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
+  const size_t copy_count = flood_.sent_twice ? packets.size() / 2 : 0;
+  forge_distinct_packets(seed, packets.first(packets.size() - copy_count));
+  std::ranges::copy(packets.first(copy_count), packets.last(copy_count).begin());
+}
+
+[[gnu::flatten]] void PacketForger::forge_distinct_packets(uint64_t seed,
+                                                           std::span<ForgedPacket> packets) const {
   // A local generator stays in a register, although packet stores may alias anything.
   Random random(seed);
   if (tuple_source_.is_random()) {

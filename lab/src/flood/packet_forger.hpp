@@ -20,15 +20,18 @@ struct alignas(64) ForgedPacket {
 // kDerived: as derive_sequence() says.
 enum class Sequences : uint8_t { kRandom, kDerived };
 
-// Builds the packets of one flood entry of any kind but "replay". Immutable, so workers share it.
+// Builds the packets of one flood entry of any kind but "replay" and "idle_connection".
+// Immutable, so workers share it.
 class PacketForger {
  public:
   // `population` must outlive the forger.
   PacketForger(const Population& population, uint32_t flood_index, Sequences sequences = Sequences::kRandom);
 
-  // Fills up to kForgeBatchSize `packets`.
+  // Fills up to kForgeBatchSize `packets`. With sent_twice, the second half repeats the first.
   void forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const;
+  void forge_distinct_packets(uint64_t seed, std::span<ForgedPacket> packets) const;
 
+  const FloodPlan& get_plan() const { return flood_; }
   bool has_random_tuples() const { return tuple_source_.is_random(); }
   // The bits of a source address's last word that may take any value.
   uint32_t get_random_address_bits(Family family) const {

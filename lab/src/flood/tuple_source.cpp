@@ -24,6 +24,9 @@ TupleSource::TupleSource(const Population& population, uint32_t flood_index)
   if (flood_.source == FloodSource::kSessionTuples) {
     for (const SessionTuple& session : population.make_session_tuples()) fixed_flows_.push_back(session.flow);
     if (flood_.tuple_count != 0) fixed_flows_.resize(std::min(flood_.tuple_count, fixed_flows_.size()));
+    if (flood_.kind == FloodKind::kSynAck) {
+      for (Flow& flow : fixed_flows_) flow.source_port = draw_port(random);
+    }
   } else if (flood_.tuple_count <= kMaxStoredTupleCount) {
     collect_distinct_flows(random);
   }

@@ -33,7 +33,12 @@ class TupleSource {
  private:
   SYNTICK_INLINE Flow draw_flow_from(const Address& source, Family family, Random& random) const {
     const Endpoint& service = population_.draw_service(family, random);
-    return make_flow(source, kFirstClientPort + random.draw_below(kClientPortCount), service);
+    return make_flow(source, draw_port(random), service);
+  }
+  SYNTICK_INLINE uint16_t draw_port(Random& random) const {
+    const uint32_t offset = random.draw_below(kClientPortCount);
+    if (flood_.kind == FloodKind::kSynAck) return offset % 2 == 0 ? 80 : 443;  // of a reflector
+    return static_cast<uint16_t>(kFirstClientPort + offset);
   }
   Flow draw_new_flow(Family family, Random& random) const;
   void collect_distinct_flows(Random& random);

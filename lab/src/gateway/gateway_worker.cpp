@@ -95,8 +95,10 @@ void GatewayWorker::send_to_node(const TunnelBatch& batch, int64_t delay_ns) {
 }
 
 xdp_desc GatewayWorker::write_frame(PacketView packet, MacAddress source) {
-  if (Segment segment; parse_segment(packet, segment) == ParseStatus::kOk)
-    (segment.is_syn() ? counters_.syns_to_node : counters_.segments_to_node).add();
+  if (Segment segment; parse_segment(packet, segment) == ParseStatus::kOk) {
+    if (segment.is_syn()) counters_.syns_to_node.add();
+    if ((segment.flags & kSyn) == 0) counters_.segments_to_node.add();
+  }
   const uint64_t offset = free_offsets_.back();
   free_offsets_.pop_back();
   return {

@@ -1,57 +1,76 @@
 #include "memif/flood.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.hpp"
 
 namespace syntick::lab {
 namespace {
 
-// Each batch moves the ring's indexes between two cores, so small ones cost both of them.
-constexpr double kPollIntervalS = 10e-6;
-constexpr uint64_t kMaxFloodBatchSize = 256;
+// A wire has no bursts above its rate, so the backlog of a stalled thread goes only into a nearly empty ring.
+uint32_t count_catch_up_slots(MemifSender* ring) {
+  if (ring == nullptr) return UINT32_MAX;
+  const uint32_t reserved_count = ring->get_capacity() * 3 / 4;
+  return std::max(ring->count_free_slots(ring->get_capacity()), reserved_count) - reserved_count;
+}
 
 }  // namespace
 
-MemifFlood::MemifFlood(const Population& population, uint32_t worker_index, uint32_t worker_count)
-    : random_(make_random(population.get_plan(), RandomStream::kFlood, worker_index)) {
-  const std::vector<FloodPlan>& floods = population.get_plan().floods;
-  for (uint32_t index = 0; index < floods.size(); ++index) {
-    if (floods[index].kind == FloodKind::kReplay || floods[index].kind == FloodKind::kMalformed)
-      throw InputError(R"(a flood over memif has only the kinds "syn", "ack" and "rst")");
-    streams_.push_back({{population, index, Sequences::kDerived}, {floods[index], 1.0 / worker_count}});
+std::deque<PacketForger> make_memif_forgers(const Population& population) {
+  std::deque<PacketForger> forgers;
+  for (const FloodPlan& flood : population.get_plan().floods) {
+    if (flood.kind == FloodKind::kReplay || flood.kind == FloodKind::kMalformed || !flood.is_forged())
+      throw InputError(R"(a flood over memif has only the kinds "syn", "ack", "rst" and "syn_ack")");
+    forgers.emplace_back(population, static_cast<uint32_t>(forgers.size()), Sequences::kDerived);
   }
+  return forgers;
 }
 
-bool MemifFlood::send_due_frames(double time_s, MemifSender& sender) {
-  const Batch batch = take_due_batch(time_s);
-  if (batch.count == 0) return false;
-  const uint32_t sent_count = sender.send_flood(*batch.forger, random_, batch.count);
-  counters_.sent.add(sent_count);
-  counters_.ring_drops.add(batch.count - sent_count);
-  return true;
+MemifFlood::MemifFlood(const std::deque<PacketForger>& forgers, double share, Random random)
+    : random_(random) {
+  for (const PacketForger& forger : forgers) streams_.emplace_back(forger, Pacer(forger.get_plan(), share));
 }
 
-MemifFlood::Batch MemifFlood::take_due_batch(double time_s, uint32_t max_catch_up_count) {
-  const auto find_due_stream = [&] {
-    return std::ranges::find_if(streams_, [](const Stream& stream) { return stream.due_count != 0; });
-  };
-  if (time_s >= next_poll_time_s_ && find_due_stream() == streams_.end()) {
-    next_poll_time_s_ = time_s + kPollIntervalS;
-    for (Stream& stream : streams_)
-      stream.due_count = stream.pacer.take_due_packets(time_s, max_catch_up_count);
+uint32_t MemifFlood::take_due_frames(double time_s, FloodRings rings) {
+  uint32_t slot_counts[] = {count_catch_up_slots(rings.syns), count_catch_up_slots(rings.segments)};
+  uint32_t total_count = 0;
+  // The entries take turns at being first, so that a nearly full ring treats them alike.
+  if (++first_stream_index_ >= streams_.size()) first_stream_index_ = 0;
+  for (size_t offset = 0; offset < streams_.size(); ++offset) {
+    Stream& stream = streams_[(first_stream_index_ + offset) % streams_.size()];
+    stream.ring = rings.select_ring(stream.forger.get_plan());
+    uint32_t& slot_count = slot_counts[stream.ring == rings.syns ? 0 : 1];
+    stream.due_count = static_cast<uint32_t>(stream.pacer.take_due_packets(time_s, slot_count));
+    slot_count -= std::min(slot_count, stream.due_count);
+    total_count += stream.due_count;
   }
-  const auto stream = find_due_stream();
-  if (stream == streams_.end()) return {};
-  const auto count = static_cast<uint32_t>(std::min(stream->due_count, kMaxFloodBatchSize));
-  stream->due_count -= count;
-  return {&stream->forger, count};
+  return total_count;
+}
+
+uint32_t MemifFlood::count_due_frames(const MemifSender* ring) const {
+  uint32_t count = 0;
+  for (const Stream& stream : streams_) count += stream.ring == ring ? stream.due_count : 0;
+  return count;
+}
+
+void MemifFlood::send_due_frames() {
+  for (size_t offset = 0; offset < streams_.size(); ++offset) {
+    Stream& stream = streams_[(first_stream_index_ + offset) % streams_.size()];
+    const uint32_t count = std::exchange(stream.due_count, 0);
+    if (stream.ring == nullptr) {
+      stream.counters.unfiltered.add(count);
+    } else if (count != 0) {
+      const uint32_t sent_count = stream.ring->send_flood(stream.forger, random_, count);
+      stream.counters.sent.add(sent_count);
+      stream.counters.ring_drops.add(count - sent_count);
+    }
+  }
 }
 
 bool MemifFlood::is_finished(double time_s) const {
-  return std::ranges::all_of(streams_, [&](const Stream& stream) {
-    return stream.due_count == 0 && stream.pacer.is_finished(time_s);
-  });
+  return std::ranges::all_of(streams_,
+                             [&](const Stream& stream) { return stream.pacer.is_finished(time_s); });
 }
 
 }  // namespace syntick::lab

@@ -15,7 +15,6 @@
 namespace syntick::lab {
 namespace {
 
-constexpr uint32_t kMaxReceiveCount = 256;
 constexpr uint32_t kReadPrefetchDistance = 8;
 constexpr uint64_t kCookieSampleInterval = 1024;
 constexpr uint32_t kMaxReplyOptionsSize = 20;
@@ -71,11 +70,10 @@ FrameKind classify_other_frame(std::span<const uint8_t> frame) {
   const uint8_t* tcp = packet + layout.tcp_offset;
   const Flow flow = layout.load_flow(packet);
   const uint32_t acknowledgement = load_be32(tcp + 8);
-  if (is_syn_ack(tcp[13]))
-    return acknowledgement == derive_sequence(flow.get_reverse()) + 1 ? FrameKind::kWrongReply
-                                                                      : FrameKind::kOther;
-  return load_be32(tcp + 4) == derive_sequence(flow) + acknowledgement ? FrameKind::kPassedFlood
-                                                                       : FrameKind::kOther;
+  if (is_syn_ack(tcp[13]) && acknowledgement == derive_sequence(flow.get_reverse()) + 1)
+    return FrameKind::kWrongReply;
+  if (load_be32(tcp + 4) != derive_sequence(flow) + acknowledgement) return FrameKind::kOther;
+  return (tcp[13] & kSyn) != 0 ? FrameKind::kPassedSyn : FrameKind::kPassedSegment;
 }
 
 }  // namespace
@@ -89,9 +87,9 @@ MemifReceiver::MemifReceiver(const MemifRing& ring, LinkAddresses addresses, std
 uint32_t MemifReceiver::receive_frames(const FrameHandler& handle_frame) {
   const MemifRing ring = ring_;
   const uint32_t tail = tail_;
-  const uint32_t count = std::min(ring.count_slots(tail), kMaxReceiveCount);
+  const uint32_t count = std::min(ring.count_slots(tail), kMemifReceiveCount);
   if (count == 0) return 0;
-  uint8_t* frames[kMaxReceiveCount + kReadPrefetchDistance];
+  uint8_t* frames[kMemifReceiveCount + kReadPrefetchDistance];
   ring.list_buffers(tail, count, frames);
   std::fill_n(frames + count, kReadPrefetchDistance, frames[count - 1]);
   std::for_each_n(frames, kReadPrefetchDistance, prefetch_line_pair);
@@ -122,6 +120,7 @@ uint32_t MemifReceiver::receive_frames(const FrameHandler& handle_frame) {
   const FrameKind kind = classify_other_frame(frame);
   if (kind == FrameKind::kWrongReply) return counters_.wrong_replies.add();
   (kind == FrameKind::kOther ? counters_.other_frames : counters_.passed_flood_frames).add();
+  if (kind == FrameKind::kPassedSegment) counters_.passed_segments.add();
   handle_frame(kind, frame);
 }
 

@@ -14,10 +14,13 @@
 
 namespace syntick::lab {
 
+inline constexpr uint32_t kMemifReceiveCount = 256;
+
 enum class FrameKind : uint8_t {
-  kFloodReply,   // a SYN-ACK for a forged SYN, with the right addresses, sizes and checksums
-  kWrongReply,   // one with a defect
-  kPassedFlood,  // a forged segment, on its way to a server
+  kFloodReply,     // a SYN-ACK for a forged SYN, with the right addresses, sizes and checksums
+  kWrongReply,     // one with a defect
+  kPassedSyn,      // a forged SYN or SYN-ACK, on its way to a server
+  kPassedSegment,  // a forged ACK or RST
   kOther,
 };
 
@@ -25,6 +28,7 @@ struct MemifReceiverCounters {
   Counter flood_replies;
   Counter wrong_replies;
   Counter passed_flood_frames;
+  Counter passed_segments;  // of those
   Counter other_frames;
   Counter valid_cookies;  // of a sample of the flood's replies
   Counter invalid_cookies;
@@ -38,7 +42,8 @@ class alignas(64) MemifReceiver {
   // Validates no cookies without `keys`.
   MemifReceiver(const MemifRing& ring, LinkAddresses addresses, std::optional<KeyReader> keys = std::nullopt);
 
-  // Takes a bounded number of frames, and returns it. Calls `handle_frame` for kPassedFlood and kOther.
+  // Takes up to kMemifReceiveCount frames, and returns their number. Calls `handle_frame` for all but the
+  // replies.
   uint32_t receive_frames(const FrameHandler& handle_frame);
 
   const MemifReceiverCounters& get_counters() const { return counters_; }

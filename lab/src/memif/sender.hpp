@@ -29,7 +29,7 @@ class alignas(64) MemifSender {
   uint32_t send_flood(const PacketForger& forger, Random& random, uint32_t count);
 
  private:
-  void write_batch(const PacketForger& forger, Random& shared_random, uint32_t count);
+  void write_batch(const PacketForger& forger, Random random, uint32_t count);
 
   MemifRing ring_;
   uint8_t link_header_[16]{};

@@ -28,6 +28,11 @@ struct FilterLink {
 struct FilterLinks {
   FilterLinks(QueueLayout queue_layout, uint32_t filter_count) : layout(queue_layout), links(filter_count) {}
 
+  // Where the emulated flow rule puts a segment without the SYN flag.
+  uint16_t get_segment_ring(uint16_t worker_index) const {
+    return layout.is_steered ? layout.get_first_segment_queue() + worker_index : worker_index;
+  }
+
   QueueLayout layout;
   // By filter: null until it connects. A dead filter's rings stay, and fill up.
   std::deque<std::atomic<FilterLink*>> links;

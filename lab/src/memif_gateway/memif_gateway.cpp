@@ -15,11 +15,10 @@
 namespace syntick::lab {
 namespace {
 
-// A task handles at most about 1,000 frames in one call.
-constexpr int64_t kMinStallNs = 200'000;
+// A task handles at most about 5,000 frames in one call.
+constexpr int64_t kMinStallNs = 300'000;
 // Polling more often takes the rings' indexes from the filter's cache, and cycles from a sibling thread.
-constexpr int64_t kMinRoundNs = 25'000;
-constexpr uint32_t kFullBatchSize = 256;  // of MemifFlood and MemifReceiver
+constexpr int64_t kMinRoundNs = 40'000;
 constexpr int kPausesPerClockRead = 16;
 
 // Returns the time.
@@ -43,12 +42,13 @@ void pin_thread(std::jthread& thread, int cpu) {
 MemifGateway::MemifGateway(const MemifGatewayConfig& config, const Population& population)
     : config_(config),
       plan_(population.get_plan()),
+      forgers_(make_memif_forgers(population)),
       filters_(config.layout, static_cast<uint32_t>(config.socket_paths.size())),
       worker_times_(config.worker_count) {
   for (const std::string& path : config.socket_paths) servers_.emplace_back(path);
   const uint16_t queue_count = config.layout.worker_count;
   for (uint16_t index = 0; index < queue_count; ++index) {
-    send_tasks_.emplace_back(filters_, population, index);
+    send_tasks_.emplace_back(filters_, plan_, forgers_, index);
     receive_tasks_.emplace_back(filters_, index, config.tunnel.max_server_flood_rate / queue_count);
   }
   tunnel_worker_.emplace(config.tunnel, filters_, population, send_tasks_, receive_tasks_);
@@ -84,7 +84,6 @@ void MemifGateway::run_ring_worker(const std::stop_token& stop_token, uint32_t w
   while (!stop_token.stop_requested()) {
     const int64_t round_start_ns = now_ns;
     uint32_t frame_count = 0;
-    bool has_backlog = false;
     for (size_t task = first_task; task < end_task; ++task) {
       const bool is_sending = task % 2 == 0;
       const double time_s = get_time_s(now_ns);
@@ -97,13 +96,12 @@ void MemifGateway::run_ring_worker(const std::stop_token& stop_token, uint32_t w
         (is_sending ? times.send_ns : times.receive_ns).add(now_ns - start_ns);
       }
       frame_count += count;
-      has_backlog |= count >= kFullBatchSize;
     }
     idle_policy.count_frames(frame_count);
     if (const int64_t sleep_ns = frame_count == 0 ? idle_policy.get_sleep_ns(now_ns) : 0; sleep_ns != 0) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(sleep_ns));
       now_ns = get_monotonic_ns();
-    } else if (!has_backlog) {
+    } else {
       now_ns = pause_until(round_start_ns + kMinRoundNs, now_ns);
     }
   }
@@ -138,24 +136,34 @@ void MemifGateway::set_in_path(uint32_t filter_index, bool is_in_path) {
 std::map<std::string, uint64_t> MemifGateway::read_counters() const {
   std::map<std::string, uint64_t> totals;
   const double time_s = get_time_s(get_monotonic_ns());
-  for (const FloodPlan& flood : plan_.floods)
+  for (size_t index = 0; index < plan_.floods.size(); ++index) {
+    const FloodPlan& flood = plan_.floods[index];
+    const char* kind = kFloodKindNames.at(static_cast<size_t>(flood.kind));
     totals["flood_scheduled"] += static_cast<uint64_t>(flood.count_due_packets(time_s));
+    for (const SendTask& task : send_tasks_) {
+      const auto& [sent, ring_drops, unfiltered] = task.get_flood().get_counters(index);
+      const uint64_t offered_count = sent.get() + ring_drops.get() + unfiltered.get();
+      totals["flood_offered"] += offered_count;
+      totals[fmt::format("flood_offered.{}", kind)] += offered_count;
+      totals["flood_unfiltered"] += unfiltered.get();
+      totals["flood_ring_drops"] += ring_drops.get();
+      if (!flood.has_syn_flag()) totals["segments_sent"] += sent.get();
+    }
+  }
   for (size_t index = 0; index < send_tasks_.size(); ++index) {
     const SendCounters& counters = send_tasks_[index].get_counters();
-    const uint64_t drop_count = counters.flood_ring_drops.get();
-    totals["flood_offered"] += counters.flood_sent.get() + drop_count + counters.flood_unfiltered.get();
-    totals["flood_unfiltered"] += counters.flood_unfiltered.get();
-    totals["flood_ring_drops"] += drop_count;
-    totals[fmt::format("flood_ring_drops.{}", index)] = drop_count;
     totals["routed_sent"] += counters.routed_sent.get();
     totals["routed_ring_drops"] += counters.routed_ring_drops.get();
     totals["flood_passed_undelivered"] += receive_tasks_[index].get_undelivered_count();
     for (const FilterLink& link : accepted_links_) {
-      const MemifReceiverCounters& received = link.receivers[index].get_counters();
-      totals["flood_replies"] += received.flood_replies.get();
-      totals[fmt::format("flood_replies.{}", index)] += received.flood_replies.get();
-      totals["wrong_replies"] += received.wrong_replies.get();
-      totals["flood_passed"] += received.passed_flood_frames.get();
+      for (const PortQueue& queue : config_.layout.list_worker_queues(static_cast<uint16_t>(index))) {
+        const MemifReceiverCounters& received = link.receivers[queue.index].get_counters();
+        totals["flood_replies"] += received.flood_replies.get();
+        totals[fmt::format("flood_replies.{}", index)] += received.flood_replies.get();
+        totals["wrong_replies"] += received.wrong_replies.get();
+        totals["flood_passed"] += received.passed_flood_frames.get();
+        totals["segments_passed"] += received.passed_segments.get();
+      }
     }
   }
   totals["flood_unfiltered_sent"] = tunnel_worker_->get_unfiltered_sent_count();

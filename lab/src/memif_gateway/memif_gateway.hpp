@@ -1,4 +1,4 @@
-// Stands in for the DPDK filters' cables and cards, and forges the SYN flood straight into their rings. The
+// Stands in for the DPDK filters' cables and cards, and forges the flood straight into their rings. The
 // router's packets join the flood there. No tunnel could carry the flood (journal/one-filter.md).
 #pragma once
 
@@ -49,6 +49,7 @@ class MemifGateway {
 
   MemifGatewayConfig config_;
   const Plan& plan_;
+  std::deque<PacketForger> forgers_;  // by flood entry
   FilterLinks filters_;
   std::deque<MemifServer> servers_;
   std::deque<FilterLink> accepted_links_;

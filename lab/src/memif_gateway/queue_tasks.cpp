@@ -5,71 +5,54 @@
 namespace syntick::lab {
 namespace {
 
-// Routed frames wait at most this long for a batch of the flood to join.
-constexpr double kMaxBatchGapS = 50e-6;
 constexpr uint32_t kMaxRoutedCount = 64;
+constexpr uint32_t kMaxReceives = 8;  // from one ring in one call
 constexpr double kMaxPassedBurstS = 0.01;
 constexpr uint32_t kRandomIndexOffset = 1 << 16;  // beyond those of the flood workers
 
-// A wire has no bursts above its rate, so the backlog of a stalled thread goes only into a nearly empty ring.
-uint32_t count_catch_up_slots(MemifSender* ring) {
-  if (ring == nullptr) return UINT32_MAX;
-  const uint32_t reserved_count = ring->get_capacity() * 3 / 4;
-  return std::max(ring->count_free_slots(ring->get_capacity()), reserved_count) - reserved_count;
-}
-
 }  // namespace
 
-SendTask::SendTask(FilterLinks& filters, const Population& population, uint16_t worker_index)
+SendTask::SendTask(FilterLinks& filters, const Plan& plan, const std::deque<PacketForger>& forgers,
+                   uint16_t worker_index)
     : filters_(filters),
       worker_index_(worker_index),
-      flood_(population, worker_index, filters.layout.worker_count),
-      random_(make_random(population.get_plan(), RandomStream::kFlood, kRandomIndexOffset + worker_index)) {}
+      flood_(forgers, 1.0 / filters.layout.worker_count,
+             make_random(plan, RandomStream::kFlood, kRandomIndexOffset + 2 * worker_index)),
+      random_(make_random(plan, RandomStream::kFlood, kRandomIndexOffset + 2 * worker_index + 1)) {}
 
 uint32_t SendTask::send_frames(double time_s) {
-  MemifSender* ring = select_flood_ring();
-  const MemifFlood::Batch batch =
-      time_s < 0 ? MemifFlood::Batch{} : flood_.take_due_batch(time_s, count_catch_up_slots(ring));
-  if (batch.count != 0) {
-    last_batch_time_s_ = filters_.path_mask != 0 ? time_s : -1;
-  } else if (time_s >= 0 && time_s < last_batch_time_s_ + kMaxBatchGapS) {
-    return 0;
-  }
-  if (batch.count == 0) ring = nullptr;
+  const FloodRings rings = select_flood_rings();
+  const uint32_t flood_count = time_s < 0 ? 0 : flood_.take_due_frames(time_s, rings);
   const uint32_t routed_count = std::min(input_.get_size(), kMaxRoutedCount);
-  send_routed_frames(routed_count, ring, batch.count);
-  if (ring == nullptr) {
-    // Counting is no work, so the thread may sleep.
-    for (uint32_t count = batch.count; count != 0; count = flood_.take_due_batch(time_s).count)
-      counters_.flood_unfiltered.add(count);
-    return routed_count;
-  }
-  const uint32_t sent_count = ring->send_flood(*batch.forger, random_, batch.count);
-  counters_.flood_sent.add(sent_count);
-  counters_.flood_ring_drops.add(batch.count - sent_count);
-  return routed_count + batch.count;
+  send_routed_frames(routed_count);
+  flood_.send_due_frames();
+  // Counting the unfiltered flood is no work, so the thread may sleep.
+  return routed_count + (rings.syns == nullptr ? 0 : flood_count);
 }
 
 // The filters in the path take turns, which spreads random tuples as a hash would.
-MemifSender* SendTask::select_flood_ring() {
+FloodRings SendTask::select_flood_rings() {
   const uint64_t path_mask = filters_.path_mask.load(std::memory_order_relaxed);
   for (size_t count = 0; count < filters_.links.size(); ++count) {
     if (++filter_index_ == filters_.links.size()) filter_index_ = 0;
     FilterLink* link = filters_.links[filter_index_];
-    if ((path_mask >> filter_index_ & 1) != 0 && link != nullptr) return &link->senders[worker_index_];
+    if ((path_mask >> filter_index_ & 1) != 0 && link != nullptr)
+      return {&link->senders[worker_index_], &link->senders[filters_.get_segment_ring(worker_index_)]};
   }
-  return nullptr;
+  return {};
 }
 
-// A frame for the flood's ring has the flood's chance of finding room, although it is written first.
-void SendTask::send_routed_frames(uint32_t count, MemifSender* flood_ring, uint32_t flood_count) {
-  if (count == 0) return;
-  const uint32_t free_count = flood_ring == nullptr ? 0 : flood_ring->count_free_slots(flood_count + count);
+// A frame has the chance of its ring's due flood to find room, although it is written first.
+void SendTask::send_routed_frames(uint32_t count) {
   input_.pop_frames(count, [&](const FrameQueue::Frame& frame) {
     FilterLink* link = filters_.links[frame.filter_index];
-    MemifSender* ring = link == nullptr ? nullptr : &link->senders[frame.ring_index];
-    const bool has_room = ring != flood_ring || random_.draw_below(flood_count + 1) < free_count;
-    const bool is_sent = ring != nullptr && has_room && ring->send_frame(frame.get_bytes());
+    bool is_sent = false;
+    if (link != nullptr) {
+      MemifSender& ring = link->senders[frame.ring_index];
+      const uint32_t due_count = flood_.count_due_frames(&ring) + 1;
+      is_sent = random_.draw_below(due_count) < ring.count_free_slots(due_count) &&
+                ring.send_frame(frame.get_bytes());
+    }
     (is_sent ? counters_.routed_sent : counters_.routed_ring_drops).add();
   });
 }
@@ -87,14 +70,18 @@ uint32_t ReceiveTask::receive_frames(double time_s) {
   for (filter_index_ = 0; filter_index_ < filters_.links.size(); ++filter_index_) {
     FilterLink* link = filters_.links[filter_index_];
     if (link == nullptr) continue;
-    for (const PortQueue& queue : queues_)
-      count += link->receivers[queue.index].receive_frames(frame_handler_);
+    for (const PortQueue& queue : queues_) {
+      MemifReceiver& receiver = link->receivers[queue.index];
+      for (uint32_t index = 0, size = kMemifReceiveCount; index < kMaxReceives && size == kMemifReceiveCount;
+           ++index)
+        count += size = receiver.receive_frames(frame_handler_);
+    }
   }
   return count;
 }
 
 void ReceiveTask::forward_frame(FrameKind kind, std::span<const uint8_t> frame) {
-  if (kind == FrameKind::kPassedFlood) {
+  if (kind != FrameKind::kOther) {
     if (time_s_ < next_passed_time_s_) return undelivered_.add();
     next_passed_time_s_ = std::max(next_passed_time_s_, time_s_ - kMaxPassedBurstS) + passed_interval_s_;
   }

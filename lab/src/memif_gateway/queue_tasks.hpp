@@ -10,10 +10,7 @@
 namespace syntick::lab {
 
 struct SendCounters {
-  Counter flood_sent;
-  Counter flood_ring_drops;
-  Counter flood_unfiltered;  // due while no filter was in the path
-  Counter routed_sent;       // of the frames that came from the router
+  Counter routed_sent;  // of the frames that came from the router
   Counter routed_ring_drops;
 };
 
@@ -21,23 +18,24 @@ struct SendCounters {
 class alignas(64) SendTask {
  public:
   // The arguments must outlive the task.
-  SendTask(FilterLinks& filters, const Population& population, uint16_t worker_index);
+  SendTask(FilterLinks& filters, const Plan& plan, const std::deque<PacketForger>& forgers,
+           uint16_t worker_index);
 
   // Returns the number of frames handled. `time_s` is negative before the start.
   uint32_t send_frames(double time_s);
 
   FrameQueue& get_input() { return input_; }
   const SendCounters& get_counters() const { return counters_; }
+  const MemifFlood& get_flood() const { return flood_; }
 
  private:
-  MemifSender* select_flood_ring();
-  void send_routed_frames(uint32_t count, MemifSender* flood_ring, uint32_t flood_count);
+  FloodRings select_flood_rings();
+  void send_routed_frames(uint32_t count);
 
   FilterLinks& filters_;
   uint16_t worker_index_;
   MemifFlood flood_;
   Random random_;
-  double last_batch_time_s_ = -1;
   uint32_t filter_index_ = 0;  // of the last batch
   FrameQueue input_;
   SendCounters counters_;

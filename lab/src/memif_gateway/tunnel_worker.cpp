@@ -23,10 +23,23 @@ std::vector<uint8_t> make_probe_segment(const Endpoint& service) {
 }
 
 // Emulates a card's RSS and its flow rule on the TCP flags, from header fields alone.
-uint16_t select_ring(const QueueLayout& layout, uint16_t worker_index, PacketView packet) {
+uint16_t select_ring(const FilterLinks& filters, uint16_t worker_index, PacketView packet) {
   Segment segment;
   const bool is_segment = parse_segment(packet, segment) == ParseStatus::kOk && (segment.flags & kSyn) == 0;
-  return layout.is_steered && is_segment ? layout.get_first_segment_queue() + worker_index : worker_index;
+  return is_segment ? filters.get_segment_ring(worker_index) : worker_index;
+}
+
+// The highest total rate of `floods` during `interval`.
+double find_peak_rate(const std::vector<FloodPlan>& floods, Interval interval) {
+  double peak_rate = 0;
+  for (const FloodPlan& first : floods) {
+    const double time_s = std::max(first.interval.start_s, interval.start_s);
+    double rate = 0;
+    for (const FloodPlan& flood : floods)
+      rate += flood.interval.start_s <= time_s && time_s < flood.interval.end_s ? flood.rate_pps : 0;
+    if (time_s < interval.end_s) peak_rate = std::max(peak_rate, rate);
+  }
+  return peak_rate;
 }
 
 }  // namespace
@@ -45,7 +58,8 @@ TunnelWorker::TunnelWorker(const TunnelOptions& options, const FilterLinks& filt
   const std::vector<FloodPlan>& floods = population.get_plan().floods;
   for (uint32_t index = 0; index < floods.size(); ++index) {
     const double share =
-        options.max_server_flood_rate / std::max(floods[index].rate_pps, options.max_server_flood_rate);
+        options.max_server_flood_rate /
+        std::max(find_peak_rate(floods, floods[index].interval), options.max_server_flood_rate);
     unfiltered_streams_.push_back({{population, index}, {floods[index], share}});
   }
 }
@@ -89,7 +103,7 @@ void TunnelWorker::send_to_filter(uint16_t filter_index, const TunnelBatch& batc
     // The router has used the hash's high bits.
     const auto worker_index =
         static_cast<uint16_t>(select_filter(mix_bits(hash_inbound_packet(packet)), layout.worker_count));
-    push_packet(packet, source, worker_index, select_ring(layout, worker_index, packet));
+    push_packet(packet, source, worker_index, select_ring(filters_, worker_index, packet));
   }
 }
 

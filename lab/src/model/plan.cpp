@@ -50,9 +50,8 @@ void read_array(const Json& table, const char* key, std::vector<Element>& target
 }
 
 // `names` is in the order of the enumerators.
-template <class Enum>
-void read_enum(const Json& table, const char* key, std::initializer_list<std::string_view> names,
-               Enum& target) {
+template <class Enum, class Names = std::initializer_list<std::string_view>>
+void read_enum(const Json& table, const char* key, const Names& names, Enum& target) {
   if (!has_key(table, key)) return;
   const auto name = table.at(key).get<std::string>();
   const auto* match = std::ranges::find(names, name);
@@ -143,7 +142,7 @@ SessionsPlan parse_sessions(const Json& table) {
 
 FloodPlan parse_flood(const Json& table, const Plan& plan) {
   FloodPlan flood{.interval = read_interval(table), .source_prefixes = plan.clients.source_prefixes};
-  read_enum(table, "kind", {"syn", "replay", "ack", "rst", "malformed"}, flood.kind);
+  read_enum(table, "kind", kFloodKindNames, flood.kind);
   read_number(table, "rate_pps", 0, kMaxRate, flood.rate_pps);
   if (const Json pulse = get_member(table, "pulse_s"); !pulse.empty()) {
     flood.pulse_on_s = check_range<double>(pulse.at(0), "on time of pulse_s", 1e-6, kMaxPlanTimeS);
@@ -154,6 +153,8 @@ FloodPlan parse_flood(const Json& table, const Plan& plan) {
   read_enum(table, "source", {"random", "client_addresses", "session_tuples"}, flood.source);
   read_array(table, "source_prefixes", flood.source_prefixes, parse_source_prefix);
   read_number(table, "tuple_count", 0, 1e18, flood.tuple_count);
+  flood.sent_twice = has_key(table, "sent_twice") && table.at("sent_twice").get<bool>();
+  read_number(table, "idle_duration_s", 0, 1e9, flood.idle_duration_s);
   if (flood.source == FloodSource::kSessionTuples && plan.sessions.count == 0) {
     throw InputError("flood source is \"session_tuples\", but sessions.count is 0");
   }
@@ -179,6 +180,11 @@ double FloodPlan::count_due_packets(double time_s) const {
   const double period_s = pulse_on_s + pulse_off_s;
   const double period_count = std::floor(elapsed_s / period_s);
   return rate_pps * (period_count * pulse_on_s + std::min(elapsed_s - period_count * period_s, pulse_on_s));
+}
+
+double FloodPlan::find_due_time_s(double count) const {
+  const double on_time_s = count / rate_pps;
+  return interval.start_s + on_time_s + std::floor(on_time_s / pulse_on_s) * pulse_off_s;
 }
 
 Plan parse_plan(std::string_view json_text) try {

@@ -64,7 +64,10 @@ struct SessionsPlan {
   double request_zipf = 0;
 };
 
-enum class FloodKind : uint8_t { kSyn, kReplay, kAck, kRst, kMalformed };
+enum class FloodKind : uint8_t { kSyn, kReplay, kAck, kRst, kMalformed, kSynAck, kIdleConnection };
+// In the order of the enumerators.
+inline constexpr std::array kFloodKindNames{"syn",     "replay",         "ack", "rst", "malformed",
+                                            "syn_ack", "idle_connection"};
 enum class FloodLayout : uint8_t { kClientMix, kNoOptions, kUnusualOptions, kIpOptions, kPayload };
 enum class FloodSource : uint8_t { kRandom, kClientAddresses, kSessionTuples };
 
@@ -78,7 +81,14 @@ struct FloodPlan {
   FloodSource source = FloodSource::kRandom;
   std::vector<Prefix> source_prefixes{};  // defaults to those of the clients
   uint64_t tuple_count = 0;               // 0: each packet draws a new tuple
+  bool sent_twice = false;                // rate_pps counts both copies
+  double idle_duration_s = 0;
 
+  // False for bots, whose rate_pps counts connections.
+  bool is_forged() const { return kind != FloodKind::kIdleConnection; }
+  bool has_syn_flag() const { return kind != FloodKind::kAck && kind != FloodKind::kRst; }
+  // The time at which `count` packets are due. It may be after the interval.
+  double find_due_time_s(double count) const;
   // The number of packets due in [0, time_s].
   double count_due_packets(double time_s) const;
 };
