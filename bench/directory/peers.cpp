@@ -24,6 +24,7 @@ struct Workload {
   int64_t session_count;
   int64_t rate;
   int64_t start_ms = get_monotonic_ms();
+  int64_t start_unix_s = get_unix_time_ms() / 1000;
   Flow flows[2] = {{parse_address("241.0.0.0"), parse_address("192.0.2.1"), 0, 443},
                    {parse_address("2001:db8:c::"), parse_address("2001:db8::1"), 0, 443}};
 
@@ -32,7 +33,8 @@ struct Workload {
     Flow flow = flows[index % 4 == 0];
     flow.source.words[3] |= htonl(index & 0xff'ffff);
     flow.source_port = 1024 + peer_index;
-    return {flow, is_closed, start_ms + index * 1000 / rate};
+    return {flow, is_closed, start_ms + index * 1000 / rate,
+            static_cast<uint32_t>(start_unix_s + index / rate)};
   }
 };
 

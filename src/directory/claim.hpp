@@ -11,6 +11,9 @@ struct Claim {
   Flow flow;  // from the client
   bool is_closed;
   int64_t open_time_ms;  // on the monotonic clock of the node that holds this value
+  // The Unix second of its opening, or more if its server has had to outrank another claim. Unlike the time,
+  // it is the same on every node, so all tables prefer the same claim.
+  uint32_t rank;
 
   bool operator==(const Claim&) const = default;
 };

@@ -51,7 +51,7 @@ void add_sockets(const ServiceSet& services, bool reads_idle_times, int64_t now_
                           load_address(family == AF_INET, id.idiag_src), ntohs(id.idiag_dport),
                           ntohs(id.idiag_sport)};
           if (services.contains(flow.destination, flow.destination_port))
-            claims.push_back({flow, false, now_ms - (reads_idle_times ? read_idle_time_ms(reply) : 0)});
+            claims.push_back({flow, false, now_ms - (reads_idle_times ? read_idle_time_ms(reply) : 0), 0});
         });
   }
 }
@@ -82,7 +82,8 @@ void add_translated_flows(const ServiceSet& services, int64_t now_ms, std::vecto
         load_address(is_ipv4, mnl_attr_get_payload(addresses.at(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST))),
         ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_SRC_PORT))),
         ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_DST_PORT)))};
-    if (services.contains(flow.destination, flow.destination_port)) claims.push_back({flow, false, now_ms});
+    if (services.contains(flow.destination, flow.destination_port))
+      claims.push_back({flow, false, now_ms, 0});
   };
   NetlinkSocket socket(NETLINK_NETFILTER);
   socket.allow_concurrent_changes();

@@ -21,7 +21,7 @@ Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
     : state_(program.get_state()),
       owners_map_(program.get_map_descriptor("dir_owners")),
       table_(program.get_buckets(), state_.hash_key),
-      sessions_(state_.hash_key),
+      sessions_(table_, state_.hash_key),
       openings_(program.get_map_descriptor("dir_openings"),
                 [this](std::span<const uint8_t> record) {
                   const auto opening = load_raw<Opening>(record.data());
@@ -34,11 +34,13 @@ Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
       rotation_time_ms_(now_ms),
       lost_opening_count_(std::atomic_ref(state_.lost_opening_count).load()) {
   for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
+    table_.set_server_id(owner, state_.routes[owner].server_id);
     if (state_.routes[owner].endpoint.port != 0)
       subscriber_.restore_peer(owner, state_.routes[owner].endpoint);
   }
+  sessions_.set_unix_offset_ms(get_unix_time_ms() - get_monotonic_ms());
   table_.request_snapshot(kSelf);
-  table_.apply_requests(now_ms);
+  table_.apply_requests();
 }
 
 void Exchange::set_keys(std::span<const BaseKey> keys, int64_t now_ms) {
@@ -76,7 +78,7 @@ void Exchange::apply_listing(const Listing& listing) {
 }
 
 bool Exchange::handle_sockets(int64_t now_ms) {
-  store_own_claims(now_ms);  // first, so that a tie is found with the peer's exact time at hand
+  openings_.read_records();  // first, because an opening outranks whatever the table has
   const bool has_read = subscriber_.handle_sockets();
   if (has_read) store_completeness(now_ms);
   publisher_.send_due_bundle(get_monotonic_ms());
@@ -88,8 +90,9 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
   update_defect(unix_offset_ms, now_ms);
   update_listener();
   update_tunnel_keys(now_ms);
-  ties_.settle_ties(table_, sessions_, now_ms);
-  store_own_claims(now_ms);
+  sessions_.set_unix_offset_ms(unix_offset_ms);
+  openings_.read_records();
+  sessions_.outrank_rivals();
   const uint64_t lost_count = std::atomic_ref(state_.lost_opening_count).load();
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
@@ -97,13 +100,13 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
     for (const auto& [owner, peer] : subscriber_.get_peers())
       peers.push_back({peer.endpoint, peer.state == PeerState::kExpired});
     publisher_.set_peer_list(std::move(peers));
-    const std::vector<Claim> changes = std::exchange(unpublished_claims_, {});
+    const std::vector<Claim> changes = sessions_.take_changes();
     publisher_.publish_changes(changes, {now_ms, is_accepting && !has_wrong_clock_,
                                          std::max<int64_t>(now_ms + unix_offset_ms, 0), has_route});
     if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
   }
   subscriber_.maintain_peers(now_ms);
-  table_.sweep_part(kSweepPartCount, now_ms);
+  table_.sweep_part(kSweepPartCount);
   store_routes();
   store_completeness(now_ms);
 }
@@ -123,13 +126,6 @@ ExchangeReport Exchange::make_report(int64_t now_ms) const {
     peer.ignores_queries = query_time_ms != 0 && now_ms - query_time_ms > kMaxFeedLagMs;
   }
   return report;
-}
-
-void Exchange::store_own_claims(int64_t now_ms) {
-  openings_.read_records();
-  const std::vector<Claim> changes = sessions_.take_changes();
-  table_.store_claims(kSelf, changes, now_ms);
-  unpublished_claims_.insert(unpublished_claims_.end(), changes.begin(), changes.end());
 }
 
 void Exchange::update_defect(int64_t unix_offset_ms, int64_t now_ms) {
@@ -178,6 +174,7 @@ void Exchange::store_routes() {
   while (state_.server_id == 0 ||
          std::ranges::count(state_.routes, state_.server_id, &PeerRoute::server_id) != 0)
     state_.server_id = generate_random_key().low & kMaxServerId;
+  table_.set_server_id(kSelf, state_.server_id);
   std::vector<Member> members = {{kSelf, state_.server_id}};
   uint32_t handoff_count = 0;
   for (const auto& [owner, peer] : subscriber_.get_peers()) {

@@ -11,7 +11,7 @@
 #include "directory/peer_routes.hpp"
 #include "directory/program.hpp"
 #include "directory/publisher.hpp"
-#include "directory/ties.hpp"
+#include "directory/subscriber.hpp"
 
 namespace syntick::directory {
 
@@ -61,7 +61,6 @@ class Exchange {
 
  private:
   bool has_gap() const { return listing_time_ms_ <= gap_time_ms_; }
-  void store_own_claims(int64_t now_ms);
   void update_defect(int64_t unix_offset_ms, int64_t now_ms);
   void update_listener();
   void update_tunnel_keys(int64_t now_ms);
@@ -73,8 +72,6 @@ class Exchange {
   int owners_map_;
   SessionTable table_;
   LocalSessions sessions_;
-  TieBreaker ties_;
-  std::vector<Claim> unpublished_claims_;
   RingReader openings_;
   TlsContext tls_;
   FeedSubscriber subscriber_{tls_, table_};

@@ -1,73 +1,84 @@
 #include "directory/local_sessions.hpp"
 
 #include <algorithm>
+#include <optional>
 
 namespace syntick::directory {
 namespace {
 
 // A listing can miss a socket whose hash chain changes meanwhile.
 constexpr uint8_t kClosingMissCount = 2;
+// A peer's time is late by its feed's least delay, if anything. This allows for rounding.
+constexpr int64_t kMinLeadMs = 1;
+// By how much clock skew and outranking may put an earlier session's rank above a later one's.
+constexpr uint32_t kMaxRankError = 10;
 
 }  // namespace
 
 void LocalSessions::record_opening(const Flow& flow, int64_t time_ms) {
-  const auto [position, is_new] = sessions_.try_emplace(flow);
+  Session& session = sessions_[flow];
+  const uint32_t old_rank = session.rank;
+  session = {time_ms, 0, std::max(old_rank, get_initial_rank(time_ms))};
   // A client's ACK and its first request both complete the handshake.
-  if (!is_new && time_ms - position->second.open_time_ms < 100) return;
-  position->second = {time_ms, 0};
-  changes_.push_back({flow, false, time_ms});
+  if (session.rank != old_rank || table_.find_owner(flow) != kSelf) claim_session(flow, session);
 }
 
 void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t start_ms,
                                   int64_t retention_ms) {
-  listing_start_ms_ = start_ms;
   for (auto& [flow, session] : sessions_) session.miss_count += session.open_time_ms < start_ms;
   for (const Claim& connection : connections) {
-    const auto [position, is_new] =
-        sessions_.try_emplace(connection.flow, Session{connection.open_time_ms, 0});
-    if (is_new) changes_.push_back(connection);
-    position->second.miss_count = 0;
+    const auto [position, is_new] = sessions_.try_emplace(
+        connection.flow, Session{connection.open_time_ms, 0, get_initial_rank(connection.open_time_ms)});
+    auto& [flow, session] = *position;
+    session.miss_count = 0;
+    if (const std::optional<StoredClaim> stored = table_.find_claim(flow); !stored || stored->is_closed) {
+      claim_session(flow, session);
+    } else if (is_new) {
+      // The table has no rival's time. One that is the later outranks this claim in turn.
+      claim_session(flow, session, kMaxRankError);
+    }
   }
   absl::erase_if(sessions_, [&](const auto& item) {
     const auto& [flow, session] = item;
     if (session.miss_count < kClosingMissCount) return false;
-    closed_sessions_.push_back(changes_.emplace_back(Claim{flow, true, session.open_time_ms}));
+    store_change(closed_sessions_.emplace_back(session.make_claim(flow, true)));
     return true;
   });
   std::erase_if(closed_sessions_,
                 [&](const Claim& claim) { return start_ms - claim.open_time_ms > retention_ms; });
 }
 
-void LocalSessions::renew_claim(const Flow& flow, int64_t time_ms) {
-  const auto position = sessions_.find(flow);
-  const Claim& claim = changes_.emplace_back(Claim{flow, position == sessions_.end(), time_ms});
-  if (claim.is_closed) {
-    closed_sessions_.push_back(claim);
-  } else {
-    position->second.open_time_ms = time_ms;
+void LocalSessions::outrank_rivals() {
+  for (const Claim& rival : table_.take_rivals()) {
+    const auto position = sessions_.find(rival.flow);
+    if (position != sessions_.end() && position->second.open_time_ms - rival.open_time_ms > kMinLeadMs)
+      claim_session(rival.flow, position->second);
   }
-}
-
-std::optional<int64_t> LocalSessions::find_open_time_ms(const Flow& flow) const {
-  if (const auto open = sessions_.find(flow); open != sessions_.end())
-    return int64_t{open->second.open_time_ms};
-  const auto closed =
-      std::ranges::find(closed_sessions_.rbegin(), closed_sessions_.rend(), flow, &Claim::flow);
-  if (closed == closed_sessions_.rend()) return std::nullopt;
-  return closed->open_time_ms;
-}
-
-bool LocalSessions::is_listed(const Flow& flow, int64_t min_start_ms) const {
-  const auto position = sessions_.find(flow);
-  return listing_start_ms_ >= min_start_ms && position != sessions_.end() && position->second.miss_count == 0;
 }
 
 std::vector<Claim> LocalSessions::list_claims() const {
   std::vector<Claim> claims;
   claims.reserve(closed_sessions_.size() + sessions_.size());
   claims.assign(closed_sessions_.begin(), closed_sessions_.end());
-  for (const auto& [flow, session] : sessions_) claims.push_back({flow, false, session.open_time_ms});
+  for (const auto& [flow, session] : sessions_) claims.push_back(session.make_claim(flow, false));
   return claims;
+}
+
+void LocalSessions::claim_session(const Flow& flow, Session& session, uint32_t max_lead) {
+  if (const std::optional<StoredClaim> stored = table_.find_claim(flow);
+      stored && stored->rank >= session.rank) {
+    // A server's rank must not fall, because tables have forgotten the claims that lost to it.
+    if (stored->owner == kSelf) {
+      session.rank = stored->rank;
+    } else if (stored->rank - session.rank <= max_lead) {
+      session.rank = stored->rank + 1;
+    }
+  }
+  store_change(session.make_claim(flow, false));
+}
+
+void LocalSessions::store_change(const Claim& claim) {
+  table_.store_claims(kSelf, {&changes_.emplace_back(claim), 1});
 }
 
 }  // namespace syntick::directory

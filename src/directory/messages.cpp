@@ -21,8 +21,8 @@ enum ClaimFlag : uint8_t { kClosedClaim = 1, kIpv6Claim = 2 };
 constexpr size_t kHeaderSize = 3;
 // Above a forwarded packet of a client with the usual MTU, so that sending it discovers the path's MTU.
 constexpr size_t kHelloSize = 1600;
-constexpr size_t kMinClaimSize = 17;
-constexpr size_t kMaxClaimSize = 41;
+constexpr size_t kMinClaimSize = 21;
+constexpr size_t kMaxClaimSize = 45;
 constexpr size_t kMaxPeerListSize = 19 * kOwnerCount;
 constexpr uint64_t kMaxTimeMs = uint64_t{1} << 48;
 
@@ -113,8 +113,9 @@ std::vector<Claim> parse_claims(BodyReader reader) {
   while (!reader.is_done()) {
     const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
     const Flow flow = reader.take_flow((flags & kIpv6Claim) != 0);
-    claims.push_back(
-        {flow, (flags & kClosedClaim) != 0, time_ms - static_cast<int64_t>(reader.take_integer(4))});
+    claims.push_back({flow, (flags & kClosedClaim) != 0,
+                      time_ms - static_cast<int64_t>(reader.take_integer(4)),
+                      static_cast<uint32_t>(reader.take_integer(4))});
   }
   return claims;
 }
@@ -178,6 +179,7 @@ uint32_t append_claims(Bytes& output, std::span<const Claim> claims, int64_t now
       for (; claim != claims.end() && output.size() - start + kMaxClaimSize <= kMaxBodySize; ++claim) {
         append_flow(output, claim->is_closed ? kClosedClaim : 0, claim->flow);
         append_integer(output, std::clamp<int64_t>(now_ms - claim->open_time_ms, 0, UINT32_MAX), 4);
+        append_integer(output, claim->rank, 4);
       }
     });
   }

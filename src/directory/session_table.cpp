@@ -1,22 +1,26 @@
 #include "directory/session_table.hpp"
 
 #include <algorithm>
-#include <cstdlib>
+#include <utility>
 
 namespace syntick::directory {
 namespace {
 
-constexpr uint64_t kTimeMask = (uint64_t{1} << (kTagShift - kTimeShift)) - 1;
-// Older claims count as this old, 36 hours, so that their times never wrap around.
-constexpr int64_t kMaxAgeS = kTimeMask / 2;
+constexpr uint32_t kRankMask = (1U << (kTagShift - kRankShift)) - 1;
+// A rank's age stays between these, so that it never wraps around. The second is 27 hours.
+constexpr int32_t kMinAgeS = -300;
+constexpr int32_t kMaxAgeS = kRankMask / 4 * 3;
 
 Entry load_entry(const Entry& slot) { return __atomic_load_n(&slot, __ATOMIC_RELAXED); }
 
-int64_t get_age_s(Entry entry, int64_t now_ms) { return (now_ms / 1000 - (entry >> kTimeShift)) & kTimeMask; }
+int32_t get_age_s(Entry entry, uint32_t now_s) {
+  constexpr int32_t kStartS = 2 * kMinAgeS;  // the clock may step back
+  return static_cast<int32_t>((now_s - (entry >> kRankShift) - kStartS) & kRankMask) + kStartS;
+}
 
-Entry replace_age(Entry entry, int64_t age_s, int64_t now_ms) {
-  const uint64_t time_s = now_ms / 1000 - std::clamp<int64_t>(age_s, 0, kMaxAgeS);
-  return (entry & ~(kTimeMask << kTimeShift)) | (time_s & kTimeMask) << kTimeShift;
+Entry replace_age(Entry entry, int32_t age_s, uint32_t now_s) {
+  const uint32_t rank = now_s - std::clamp(age_s, kMinAgeS, kMaxAgeS);
+  return (entry & ~(Entry{kRankMask} << kRankShift)) | Entry{rank & kRankMask} << kRankShift;
 }
 
 bool is_empty(const Entry& slot) { return get_owner(load_entry(slot)) == kNoOwner; }
@@ -28,7 +32,9 @@ Entry* find_empty_slot(Bucket& bucket) {
 
 }  // namespace
 
-SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key) : buckets_(buckets), key_(key) {
+SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key,
+                           std::function<int64_t()> read_unix_time_ms)
+    : buckets_(buckets), key_(key), read_unix_time_ms_(std::move(read_unix_time_ms)) {
   for (const Bucket& bucket : buckets_) {
     for (const Entry& slot : bucket.entries) {
       if (!is_empty(slot)) count_entry(load_entry(slot), 1);
@@ -36,7 +42,8 @@ SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key) : bucke
   }
 }
 
-bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms) {
+bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims) {
+  const uint32_t now_s = read_time_s();
   constexpr size_t kBatchSize = 64;
   bool has_stored_all = true;
   for (size_t start = 0; start < claims.size(); start += kBatchSize) {
@@ -50,7 +57,7 @@ bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int6
       __builtin_prefetch(&buckets_[get_other_bucket_index(fingerprint & get_mask(), fingerprint)]);
     }
     for (size_t index = 0; index < count; ++index)
-      has_stored_all &= store_claim(owner, claims[start + index], fingerprints[index], now_ms);
+      has_stored_all &= store_claim(owner, claims[start + index], fingerprints[index], now_s);
   }
   return has_stored_all;
 }
@@ -60,11 +67,12 @@ Owner SessionTable::find_owner(const Flow& flow) const {
   return slot == nullptr ? kNoOwner : get_owner(load_entry(*slot));
 }
 
-std::optional<Claim> SessionTable::find_claim(const Flow& flow, int64_t now_ms) const {
+std::optional<StoredClaim> SessionTable::find_claim(const Flow& flow) const {
   const Entry* slot = find_slot(compute_fingerprint(key_, flow));
   if (slot == nullptr) return std::nullopt;
   const Entry entry = load_entry(*slot);
-  return Claim{flow, (entry & kClosedFlag) != 0, (now_ms / 1000 - get_age_s(entry, now_ms)) * 1000};
+  const uint32_t now_s = read_time_s();
+  return StoredClaim{get_owner(entry), (entry & kClosedFlag) != 0, now_s - get_age_s(entry, now_s)};
 }
 
 void SessionTable::request_snapshot(Owner owner) {
@@ -75,7 +83,8 @@ void SessionTable::finish_snapshot(Owner owner) { to_close_[owner] = counts_[own
 
 void SessionTable::request_removal(Owner owner) { to_remove_[owner] = counts_[owner].total != 0; }
 
-void SessionTable::apply_requests(int64_t now_ms) {
+void SessionTable::apply_requests() {
+  const uint32_t now_s = read_time_s();
   const std::bitset<kOwnerCount> owners = to_mark_ | to_close_ | to_remove_;
   if (owners.none()) return;
   for (Bucket& bucket : buckets_) {
@@ -85,25 +94,26 @@ void SessionTable::apply_requests(int64_t now_ms) {
       if (!owners[owner]) continue;
       // A restarted process has forgotten its closed sessions, but its BPF maps still know their replays.
       if (to_close_[owner] && (entry & kUnconfirmedFlag) != 0) {
-        if (keeps_all_owners_ && (entry & kClosedFlag) == 0) entry = replace_age(entry, 0, now_ms);
+        if (keeps_all_owners_ && (entry & kClosedFlag) == 0) entry = replace_age(entry, 0, now_s);
         entry = (entry & ~(kUnconfirmedFlag | kMovedFlag)) | kClosedFlag;
       }
       if (to_mark_[owner]) entry |= kUnconfirmedFlag;
-      write_entry(slot, to_remove_[owner] || is_expired(entry, now_ms) ? 0 : entry);
+      write_entry(slot, to_remove_[owner] || is_expired(entry, now_s) ? 0 : entry);
     }
   }
   to_mark_ = to_close_ = to_remove_ = {};
 }
 
-void SessionTable::sweep_part(uint32_t part_count, int64_t now_ms) {
+void SessionTable::sweep_part(uint32_t part_count) {
+  const uint32_t now_s = read_time_s();
   for (size_t count = buckets_.size() / part_count + 1; count != 0; --count) {
     for (Entry& slot : buckets_[sweep_index_++ & get_mask()].entries) {
       const Entry entry = load_entry(slot);
       if (get_owner(entry) == kNoOwner) continue;
-      if (is_expired(entry, now_ms)) {
+      if (is_expired(entry, now_s)) {
         write_entry(slot, 0);
-      } else if (get_age_s(entry, now_ms) > kMaxAgeS + kMaxAgeS / 16) {
-        write_entry(slot, replace_age(entry, kMaxAgeS, now_ms));
+      } else if (get_age_s(entry, now_s) > kMaxAgeS + kMaxAgeS / 16) {
+        write_entry(slot, replace_age(entry, kMaxAgeS, now_s));
       }
     }
   }
@@ -134,31 +144,35 @@ Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
   return nullptr;
 }
 
-bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, int64_t now_ms) {
-  if (keeps_all_owners_) return store_shared_claim(owner, claim.is_closed, fingerprint, now_ms);
+bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, uint32_t now_s) {
+  if (keeps_all_owners_) return store_shared_claim(owner, claim.is_closed, fingerprint, now_s);
   Entry entry =
       replace_age(fingerprint >> kTagShift << kTagShift | (claim.is_closed ? kClosedFlag : 0) | owner,
-                  now_ms / 1000 - claim.open_time_ms / 1000, now_ms);
+                  static_cast<int32_t>(now_s - claim.rank), now_s);
   Entry* slot = find_slot(fingerprint);
   if (slot == nullptr) {
-    if (is_expired(entry, now_ms)) return true;
+    if (is_expired(entry, now_s)) return true;
     slot = allocate_slot(fingerprint);
     if (slot == nullptr) return false;
   } else if (const Entry old_entry = load_entry(*slot); get_owner(old_entry) == owner) {
-    if (!claim.is_closed) entry |= old_entry & kMovedFlag;
+    entry |= old_entry & (claim.is_closed ? kContestedFlag : kContestedFlag | kMovedFlag);
   } else {
-    const int64_t excess_age_s = get_age_s(entry, now_ms) - get_age_s(old_entry, now_ms);
-    if (!claim.is_closed && std::abs(excess_age_s) <= 1 && (owner == kSelf || get_owner(old_entry) == kSelf))
-      ties_.push_back(claim);
-    // This server's own sessions need no entry, but it would reset a peer's that it took for its own.
-    const bool loses_tie = claim.is_closed || owner == kSelf;
-    if (excess_age_s > 0 || (excess_age_s == 0 && loses_tie) || is_expired(entry, now_ms)) return true;
+    const Owner old_owner = get_owner(old_entry);
+    const bool was_open = (old_entry & kClosedFlag) == 0;
+    if (is_expired(entry, now_s)) return true;
+    if (std::pair(-get_age_s(entry, now_s), server_ids_[owner]) <
+        std::pair(-get_age_s(old_entry, now_s), server_ids_[old_owner])) {
+      if (old_owner == kSelf && !claim.is_closed) __atomic_fetch_or(slot, kContestedFlag, __ATOMIC_RELAXED);
+      return true;
+    }
+    if (was_open && owner == kSelf) entry |= kContestedFlag;
+    if (was_open && old_owner == kSelf) rivals_.push_back(claim);
   }
-  write_entry(*slot, is_expired(entry, now_ms) ? 0 : entry);
+  write_entry(*slot, is_expired(entry, now_s) ? 0 : entry);
   return true;
 }
 
-bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fingerprint, int64_t now_ms) {
+bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fingerprint, uint32_t now_s) {
   // A client that opens one tuple on many servers must not fill its two buckets.
   constexpr uint32_t kMaxOwnerCount = 4;
   const uint32_t first_index = fingerprint & get_mask();
@@ -180,7 +194,7 @@ bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fing
   if (slot == nullptr) return false;
   write_entry(
       *slot,
-      replace_age(fingerprint >> kTagShift << kTagShift | (is_closed ? kClosedFlag : 0) | owner, 0, now_ms));
+      replace_age(fingerprint >> kTagShift << kTagShift | (is_closed ? kClosedFlag : 0) | owner, 0, now_s));
   return true;
 }
 
@@ -197,8 +211,8 @@ void SessionTable::count_entry(Entry entry, int change) {
   if ((entry & kUnconfirmedFlag) != 0) counts.unconfirmed += change;
 }
 
-bool SessionTable::is_expired(Entry entry, int64_t now_ms) const {
-  return (entry & kClosedFlag) != 0 && get_age_s(entry, now_ms) > retention_s_;
+bool SessionTable::is_expired(Entry entry, uint32_t now_s) const {
+  return (entry & kClosedFlag) != 0 && get_age_s(entry, now_s) > retention_s_;
 }
 
 std::array<uint32_t, kOwnerCount> count_moved_sessions(std::span<const Bucket> buckets) {

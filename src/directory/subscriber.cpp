@@ -35,7 +35,7 @@ void FeedSubscriber::restore_peer(Owner owner, const Endpoint& endpoint) {
   table_.request_snapshot(owner);
 }
 
-void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_ms) {
+void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t /*now_ms*/) {
   std::erase_if(peers_,
                 [&](const auto& item) { return std::ranges::count(endpoints, item.second.endpoint) == 0; });
   std::erase_if(links_, [&](const auto& item) { return !peers_.contains(item.first); });
@@ -44,7 +44,7 @@ void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_
   for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
     if (!peers_.contains(owner)) table_.request_removal(owner);
   }
-  table_.apply_requests(now_ms);
+  table_.apply_requests();
   Owner owner = kFirstPeer;
   for (const Endpoint& endpoint : endpoints) {
     if (std::ranges::any_of(peers_, [&](const auto& item) { return item.second.endpoint == endpoint; }))
@@ -79,7 +79,7 @@ bool FeedSubscriber::handle_sockets() {
 // partition of this node expires anybody.
 void FeedSubscriber::maintain_peers(int64_t now_ms) {
   if (now_ms - request_time_ms_ >= kRequestIntervalMs) {
-    table_.apply_requests(now_ms);
+    table_.apply_requests();
     request_time_ms_ = now_ms;
   }
   const auto is_alive = [&](const Link& link) {
@@ -306,14 +306,15 @@ void FeedSubscriber::apply_message(Owner owner, const Hello& hello, int64_t now_
   peer.local_address = get_local_endpoint(socket).address;
   peer.path_mtu = std::min(hello.mtu, get_path_mtu(socket));
   peer.hello = hello;
+  table_.set_server_id(owner, hello.server_id);
   connection.clock_offset_ms = now_ms - hello.time_ms;
   connection.offset_time_ms = now_ms;
 }
 
-void FeedSubscriber::apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms) {
+void FeedSubscriber::apply_message(Owner owner, std::vector<Claim>& claims, int64_t /*now_ms*/) {
   Connection& connection = *links_.at(owner).connection;
   for (Claim& claim : claims) claim.open_time_ms += *connection.clock_offset_ms;
-  if (table_.store_claims(owner, claims, now_ms)) return;
+  if (table_.store_claims(owner, claims)) return;
   connection.has_overflowed = true;
   peers_.at(owner).error = "the table has no room for its sessions; raise directory_size_mib";
 }

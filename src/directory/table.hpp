@@ -15,14 +15,16 @@ inline constexpr uint32_t kOwnerCount = 1024;
 // A feed that is further behind is stale.
 inline constexpr int64_t kMaxFeedLagMs = 1000;
 
-// One word, so that a reader never sees half of an update. From the lowest bit: the owner, three flags, the
-// second of the claim, and the upper bits of the flow's fingerprint.
+// One word, so that a reader never sees half of an update. From the lowest bit: the owner, four flags, the
+// claim's rank, and the upper bits of the flow's fingerprint.
 using Entry = uint64_t;
 inline constexpr Entry kOwnerMask = kOwnerCount - 1;
 inline constexpr Entry kMovedFlag = 1 << 10;        // this node has forwarded or received one of its segments
 inline constexpr Entry kClosedFlag = 1 << 11;       // kept until its cookie has expired
 inline constexpr Entry kUnconfirmedFlag = 1 << 12;  // the owner's current snapshot has not listed it
-inline constexpr uint32_t kTimeShift = 13;
+// On an entry of kSelf: it has outranked a peer's open claim, so that peer may have the session after all.
+inline constexpr Entry kContestedFlag = 1 << 13;
+inline constexpr uint32_t kRankShift = 14;
 inline constexpr uint32_t kTagShift = 31;
 
 SYNTICK_INLINE Owner get_owner(Entry entry) { return entry & kOwnerMask; }

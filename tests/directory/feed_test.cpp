@@ -84,7 +84,7 @@ class FeedTest : public testing::Test {
   Endpoint endpoint{};
   Relay relay;
   std::vector<Bucket> buckets = std::vector<Bucket>(1 << 16);
-  SessionTable table{buckets, {1, 2}};
+  SessionTable table{buckets, {1, 2}, [this] { return now_ms + clock_offset_ms; }};
   FeedPublisher publisher{publisher_tls, [this] { return snapshot; }};
   FeedSubscriber subscriber{subscriber_tls, table, [this] { return now_ms; }};
 };
@@ -94,7 +94,7 @@ TEST_F(FeedTest, DeliversALargeSnapshotBeforeItIsCompleteAndThenChanges) {
   EXPECT_EQ(subscriber.get_complete_until_ms(now_ms), 0);
   run_until([&] { return subscriber.get_complete_until_ms(now_ms) != 0; });
   EXPECT_EQ(table.get_entry_count(kFirstPeer), snapshot.size());
-  changes = {{make_flow(0), true, 0}, {make_flow(300'000), false, now_ms + clock_offset_ms}};
+  changes = {make_claims(0, 1, 0, true)[0], make_claims(300'000, 1, now_ms + clock_offset_ms)[0]};
   run_until_current();
   EXPECT_EQ(table.find_owner(make_flow(0)), kNoOwner);
   EXPECT_EQ(table.find_owner(make_flow(300'000)), kFirstPeer);

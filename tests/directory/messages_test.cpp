@@ -22,7 +22,7 @@ std::vector<Message> parse_stream(const Bytes& stream, size_t piece_size) {
 }
 
 TEST(MessagesTest, SurviveAnyDivisionOfTheStream) {
-  std::vector<Claim> claims = make_claims(0, 1500, -5000);
+  std::vector<Claim> claims = make_claims(0, 1400, -5000);
   claims[7].is_closed = true;
   Bytes stream;
   append_hello(stream, kHello);
@@ -42,10 +42,10 @@ TEST(MessagesTest, SurviveAnyDivisionOfTheStream) {
 
 TEST(MessagesTest, HaveTheDocumentedBytes) {
   Bytes stream;
-  append_claims(stream, make_claims(0x102, 1, 0x100, true), 0x105);
+  append_claims(stream, std::vector<Claim>{{make_flow(0x102), true, 0x100, 0x308}}, 0x105);
   append_checkpoint(stream, {0x106, true, 0x207});
-  EXPECT_EQ(stream, (Bytes{2, 0, 25, 0,   0, 0, 0, 0, 0, 1, 5, 1, 240, 0, 0, 1, 192, 0, 2, 1,
-                           4, 2, 1,  187, 0, 0, 0, 5,  //
+  EXPECT_EQ(stream, (Bytes{2, 0, 29, 0,   0, 0, 0, 0, 0, 1, 5, 1, 240, 0, 0, 1, 192, 0, 2, 1,
+                           4, 2, 1,  187, 0, 0, 0, 5, 0, 0, 3, 8,  //
                            3, 0, 17, 0,   0, 0, 0, 0, 0, 1, 6, 1, 0,   0, 0, 0, 0,   0, 2, 7}));
 }
 

@@ -28,14 +28,14 @@ void check_feed(std::span<const uint8_t> stream, size_t read_size) {
   const auto result = parse_stream(stream, read_size);
   check_property(result == parse_stream(stream, stream.size()), "the division of the stream changes nothing");
   std::vector<Bucket> buckets(kBucketsPerPage);
-  SessionTable table(buckets, {1, 2});
+  SessionTable table(buckets, {1, 2}, [] { return 5000; });
   table.set_retention_ms(1000);
   for (size_t index = 0; index < result.first.size(); ++index) {
     const Message& message = result.first[index];
     check_property(std::holds_alternative<Hello>(message) == (index == 0),
                    "only the first message is a hello");
     if (const auto* claims = std::get_if<std::vector<Claim>>(&message))
-      table.store_claims(kFirstPeer + index % 2, *claims, 5000);
+      table.store_claims(kFirstPeer + index % 2, *claims);
   }
   const SessionTable recount(buckets, {1, 2});
   for (const Owner owner : {kFirstPeer, kFirstPeer + 1})

@@ -164,7 +164,10 @@ SYNTICK_INLINE bool is_absence_proven(const Segment& segment) {
     arrival->acknowledgement = segment.acknowledgement;
     arrival->fingerprint = fingerprint;
   }
-  if (arrival->time_ms < complete_until_ms && look_up_owner(fingerprint, false) < kFirstPeer) return true;
+  if (arrival->time_ms < complete_until_ms) {
+    const Entry entry = look_up_entry(fingerprint, false);
+    if (get_owner(entry) < kFirstPeer && (entry & kContestedFlag) == 0) return true;
+  }
   count_event(PacketEvent::kAwaitingFeeds);
   return false;
 }

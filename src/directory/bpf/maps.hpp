@@ -126,7 +126,7 @@ SYNTICK_BPF_FUNCTION uint64_t hash_session(const Words<Flow>* flow) {
 }
 
 // With `is_moving`, it also records that the session depends on forwarding.
-SYNTICK_BPF_FUNCTION uint32_t look_up_owner(uint64_t fingerprint, int is_moving) {
+SYNTICK_BPF_FUNCTION Entry look_up_entry(uint64_t fingerprint, int is_moving) {
   constexpr uint32_t kCountPerShard = sizeof(bpf::Shard) / sizeof(Bucket);
   const DirectoryState* state = find_value(dir_state, 0);
   if (state == nullptr) return kNoOwner;
@@ -144,7 +144,11 @@ SYNTICK_BPF_FUNCTION uint32_t look_up_owner(uint64_t fingerprint, int is_moving)
   if (slot == nullptr) return kNoOwner;
   const Entry entry = *slot;
   if (is_moving && (entry & kMovedFlag) == 0) __sync_fetch_and_or(slot, kMovedFlag);
-  return get_owner(entry);
+  return entry;
+}
+
+SYNTICK_INLINE Owner look_up_owner(uint64_t fingerprint, int is_moving) {
+  return get_owner(look_up_entry(fingerprint, is_moving));
 }
 
 }  // namespace syntick::directory
