@@ -21,7 +21,6 @@ from harness.subnets import configure_subnet, get_subnet_addresses
 from support.foreign_programs import TCX_PASS, attach_tcx_program, attach_xdp_program, list_tcx_programs
 from support.kernel_host import (GREETING, INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
                                 PeerServer, check_sessions)
 from support.processes import SYNTICK, run_syntick
@@ -613,24 +612,61 @@ def test_an_aggregate_that_returns_from_its_arbiter_removes_its_half_open_socket
     assert server.get_status()["counters"]["steering"]["rewrite_paused"] == 0
 
 
-@parametrize_trigger("is_ack_lost", BrokenPromiseError, "T15: nobody repeats a forwarded bare ACK")
-def test_a_client_that_reuses_a_peers_tuple_gets_its_greeting(pair, is_ack_lost):
-    """The loss stands for an owner that has just gone off."""
+def test_the_next_process_repeats_a_lost_query_after_thousands_of_answered_ones(pair):
+    pair.start_daemons(syn_cookies="always")
+    server = pair.servers[0]
+    server.replace_listener()
+    server.listener.settimeout(TIMEOUT_S)
+    server.kill_daemon()
+    for port in range(20_000, 28_000):  # the other server arbitrates half of them
+        with pair.connect(SERVICES[port % 2], port), server.listener.accept()[0] as connection:
+            abort_session(connection)
+    greet_clients(pair)
+    drop_peer_packets(pair, "udp")
+    sessions = [pair.connect(service) for service in SERVICES * 20]
+    server.start_daemon()
+    check_greetings(sessions)
+
+
+def claim_tuples(fleet, owner, reader):
+    """Leave `owner` the claims of two closed sessions, and return a function that reuses their tuples."""
+    def connect_clients():
+        return [fleet.connect(service, 20_000 + index) for index, service in enumerate(SERVICES)]
+
+    sessions = connect_clients()
+    check_greetings(sessions)
+    for session in sessions:
+        abort_session(session)
+    wait_until(lambda: fleet.count_sockets() == 0, "the aborts")
+    fleet.wait_for_entries(reader, owner, 2)
+    return connect_clients
+
+
+@pytest.mark.parametrize("fault", ["none", "loss", pytest.param("silence", marks=pytest.mark.slow)])
+@pytest.mark.parametrize("event", ["forwarded", "handed_off"])
+def test_a_client_whose_ack_goes_to_a_peer_gets_its_greeting(pair, event, fault):
     greet_clients(pair)
     pair.start_daemons(syn_cookies="always")
-    owner, forwarder = pair.servers
-    session = pair.connect(SERVICES[0], 20_000)
-    check_greetings([session])
-    abort_session(session)
-    wait_until(lambda: pair.count_sockets() == 0, "the abort")
-    pair.wait_for_entries(forwarder, owner, 1)
-    pair.set_next_hops(forwarder)
-    if is_ack_lost:
-        drop_peer_packets(pair, "udp")
-    session = pair.connect(SERVICES[0], 20_000)
-    wait_until(lambda: forwarder.count_packets("forwarded") > 0, "the forwarded ACK")
-    check_promise(select.select([session], [], [], 2 if is_ack_lost else TIMEOUT_S)[0], "no greeting")
-    check_greetings([session])
+    receiver, sender = pair.servers
+    if event == "forwarded":
+        connect_clients = claim_tuples(pair, receiver, sender)
+    else:
+        wait_until(lambda: sender.get_peer(receiver)["is_accepting"], "an accepting peer")
+        sender.run_syntick("server", "drain")
+
+        def connect_clients():
+            return [pair.connect(service) for service in SERVICES * 10]
+
+    pair.set_next_hops(sender)
+    if fault == "loss":
+        # Byte 11 of the datagram is its kind, and 1 and 2 are a moved segment and a handoff.
+        load_ruleset(pair.router, f"""table inet peers {{ chain forward {{ type filter hook forward priority 0
+            udp dport {PEER_PORT} @th,88,8 < 3 numgen inc mod 1000000 < 2 drop; }}; }}""")
+    elif fault == "silence":
+        receiver.set_isolation(True)
+    sessions = connect_clients()
+    check_greetings(sessions)
+    assert pair.count_sockets() == len(sessions)
 
 
 @pytest.mark.parametrize("service", SERVICES)

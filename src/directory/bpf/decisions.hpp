@@ -128,6 +128,9 @@ SYNTICK_INLINE int route_completion(__sk_buff* packet, const Segment& segment, C
   Completion* completion = record_completion(fingerprint, segment.acknowledgement);
   if (state == nullptr || completion == nullptr) return kLocal;
   if (is_received(packet, ForwardingKind::kHandoff)) completion->winner = completion->receiver = kSelf;
+  // As in route_segment(), only a bare ACK gives up on a silent server.
+  if (state->routes[completion->receiver % kOwnerCount].is_silent && segment.payload_size == 0)
+    completion->receiver = kNoOwner;
   if (completion->receiver == kNoOwner) {
     const bool is_unclaimed = look_up_owner(fingerprint, false) != kSelf;
     const int64_t now_ms = get_time_ms();

@@ -253,7 +253,8 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
-  if (scratch.awaits_peers) request_repeat(packet);
+  if (scratch.awaits_peers || directory::is_marked_for_peer(packet)) [[unlikely]]
+    update_repeat(packet);
   if (verdict == kPass && directory::is_marked_for_peer(packet)) [[unlikely]] {
     release_completion(scratch);
     return directory::is_query(packet) ? kPass : release_half_open_socket(packet);

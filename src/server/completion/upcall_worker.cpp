@@ -36,7 +36,12 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
                handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
                return ++batch_size_ < kMaxUpcallBatchSize;
              }),
-      repeat_queue_(programs.get_object().get_map_descriptor("repeats")),
+      repeater_(programs.get_object().get_map_descriptor("repeats"),
+                [this](const Deferral& deferral) {
+                  if (is_settled(deferral)) return false;
+                  inject_segment(deferral, Stage::kArrived);
+                  return true;
+                }),
       former_keys_(programs.get_key_histories()),
       dropped_acks_(kMaxDroppedAckCount),
       filter_evidence_(std::atomic_ref(programs.get_state().heartbeat_ms).load() != 0) {
@@ -68,7 +73,8 @@ void UpcallWorker::run(WorkerContext& context) {
     batch_size_ = 0;
     queue_.read_records();
     if (keys_ != previous_keys) submit_dropped_completions(now_ms);
-    const int64_t repeat_due_ms = repeat_completions(now_ms);
+    const int64_t repeat_due_ms =
+        directory_.has_peers() ? repeater_.repeat_completions(directory_.is_complete(), now_ms) : INT64_MAX;
     // In the order of urgency.
     if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
     const int64_t timeout_ms =
@@ -151,23 +157,6 @@ bool UpcallWorker::submit_due_segments(int64_t now_ms) {
 bool UpcallWorker::is_settled(const Deferral& deferral) const {
   const ReplaySet records = programs_.get_replay_set();
   return records.contains(deferral.segment) || records.contains(deferral.segment, kAttempted);
-}
-
-// As their clients would retransmit them. Each stays in the ring until then, so that the next process finds
-// it. Returns when the next one is due.
-int64_t UpcallWorker::repeat_completions(int64_t now_ms) {
-  constexpr int64_t kRepeatIntervalMs = 200;
-  constexpr int64_t kFeedTimeoutMs = 500;
-  for (; const void* record = repeat_queue_.peek_record(); repeat_queue_.pop_record()) {
-    const auto& deferral = *static_cast<const Deferral*>(record);
-    if (is_settled(deferral)) continue;
-    if (now_ms < deferral.time_ms + kRepeatIntervalMs) return deferral.time_ms + kRepeatIntervalMs;
-    // A peer may have opened it while no process was reading the feeds.
-    if (deferral.time_ms < start_ms_ && now_ms < start_ms_ + kFeedTimeoutMs && !directory_.is_complete())
-      return now_ms + kWorkerPollIntervalMs;
-    inject_segment(deferral, Stage::kArrived);
-  }
-  return INT64_MAX;
 }
 
 bool UpcallWorker::detect_ack_flood(int64_t now_ms) {

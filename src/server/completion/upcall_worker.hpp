@@ -5,11 +5,11 @@
 
 #include "admission/deferral_handler.hpp"
 #include "admission/former_keys.hpp"
-#include "bpf/ring_cursor.hpp"
 #include "bpf/ring_reader.hpp"
 #include "directory/directory.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
+#include "server/completion/completion_repeater.hpp"
 #include "server/completion/filter_evidence.hpp"
 #include "server/completion/search_queue.hpp"
 #include "server/loader/injector.hpp"
@@ -38,7 +38,6 @@ class UpcallWorker {
   void submit_segment(const Deferral& deferral, int64_t now_ms);
   bool submit_due_segments(int64_t now_ms);
   bool is_settled(const Deferral& deferral) const;
-  int64_t repeat_completions(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);
   bool run_search(int64_t now_ms);
   void provide_expired_key(const Deferral& deferral, int64_t now_ms);
@@ -57,8 +56,7 @@ class UpcallWorker {
   HeldCompletions& held_completions_ = deferral_handler_.get_held_completions();
   SearchQueue searches_;
   RingReader queue_;
-  RingCursor repeat_queue_;  // completions that have awaited peers, oldest first
-  int64_t start_ms_ = get_boot_time_ms();
+  CompletionRepeater repeater_;
   LiveKeys keys_{};  // the program's
   FormerKeys former_keys_;
   uint32_t batch_size_ = 0;

@@ -14,6 +14,14 @@ namespace syntick::server {
 using directory::Capacity;
 static_assert(kLocal == Verdict{directory::kLocal});
 
+// The completions that have left this server or await its peers, for CompletionRepeater.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, Flow, Deferral, 16'384, BPF_F_NO_PREALLOC> repeats{};
+SYNTICK_BPF_PERSISTENT(repeats);
+
+SYNTICK_INLINE void cancel_repeat(const Flow& flow) {
+  if (find_value(repeats, flow) != nullptr) call_helper<BPF_FUNC_map_delete_elem>(&repeats, &flow);
+}
+
 // Null without `peer`, and for the self-test.
 SYNTICK_INLINE Scratch* find_scratch_for_peers() {
   Scratch* scratch = directory::find_enabled_state() == nullptr ? nullptr : find_value(scratch_map, 0);
@@ -64,6 +72,7 @@ SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capaci
       (scratch->stage == Stage::kResubmit && !directory::is_own_session(scratch->segment.flow))) {
     const Verdict verdict{directory::route_completion(packet, scratch->segment, capacity)};
     scratch->awaits_peers = verdict == kDrop || directory::is_query(packet);
+    if (verdict == kLocal) cancel_repeat(scratch->segment.flow);
     return verdict;
   }
   if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)

@@ -23,16 +23,6 @@ struct UpcallQueue {
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 SYNTICK_BPF_PERSISTENT(upcalls);
 
-// The completions that await peers. Nearly all have opened before the process looks, so none wakes it.
-struct RepeatQueue {
-  using Value = Deferral;
-
-  int (*type)[BPF_MAP_TYPE_RINGBUF];
-  int (*max_entries)[1 << 19];
-};
-SYNTICK_BPF_MAP RepeatQueue repeats{};
-SYNTICK_BPF_PERSISTENT(repeats);
-
 // Only the process uses it.
 SYNTICK_BPF_MAP bpf::ShardedMap<HeldSegments> overflow_shards{};
 SYNTICK_BPF_PERSISTENT(overflow_shards);
@@ -97,19 +87,29 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   return true;
 }
 
-// For a completion that awaits peers. It may be lost on their way, and its client may never repeat it.
-SYNTICK_BPF_FUNCTION int request_repeat(__sk_buff* packet) {
+// For a packet that awaits peers or goes to one. A completion may be lost on that way, and a client that
+// waits for a greeting never repeats it. Any other forwarded segment shows that its client needs no repeat.
+SYNTICK_BPF_FUNCTION int update_repeat(__sk_buff* packet) {
   const Context context;
   if (!context) return 0;
   Scratch& scratch = *context.scratch;
-  if (RewrittenHandshake* entry = find_rewritten_handshake(scratch.segment))
-    entry->state = RewriteState::kAwaitingPeers;
-  load_options(packet, context);
-  scratch.now_ms = read_boot_time_ms();
-  if (make_deferral(packet, context)) {
-    call_helper<BPF_FUNC_ringbuf_output>(&repeats, &scratch.deferral, sizeof(Deferral),
-                                         uint64_t{BPF_RB_NO_WAKEUP});
+  const Segment& segment = scratch.segment;
+  if (scratch.awaits_peers) {
+    if (RewrittenHandshake* entry = find_rewritten_handshake(segment))
+      entry->state = RewriteState::kAwaitingPeers;
+    load_options(packet, context);
+  } else if (directory::is_query(packet)) {
+    return 0;  // it follows its completion
+  } else if (!is_bare_ack(segment) || !is_completion_for_peers(packet)) {
+    cancel_repeat(segment.flow);
+    return 0;
   }
+  const Deferral* earlier = find_value(repeats, segment.flow);
+  if (earlier != nullptr && earlier->segment.acknowledgement == segment.acknowledgement) return 0;
+  scratch.now_ms = read_boot_time_ms();
+  scratch.deferral.retransmission.count = 0;
+  if (make_deferral(packet, context))
+    call_helper<BPF_FUNC_map_update_elem>(&repeats, &segment.flow, &scratch.deferral, uint64_t{BPF_ANY});
   return 0;
 }
 
