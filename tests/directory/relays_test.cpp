@@ -107,7 +107,7 @@ class RelayedFleetTest : public testing::Test {
   void run_interval() {
     for (Server& server : servers) {
       if (server.is_stopped) continue;
-      server.claims.push_back({make_flow(flow_count++), false, now_ms});
+      server.claims.push_back(make_claims(flow_count++, 1, now_ms)[0]);
       server.publisher->publish_changes({&server.claims.back(), 1}, {now_ms, true});
       server.subscriber.maintain_peers(now_ms);
     }
