@@ -78,7 +78,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} lacks a peer's feed, so moved sessions may stall"
+          summary: "{{ $labels.instance }} lacks a peer's feed, so moved sessions may stall, or a filter cannot screen"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#peer-missing
 
       - alert: SyntickReloadFailed

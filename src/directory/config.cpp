@@ -12,7 +12,7 @@
 
 namespace syntick::directory {
 
-Endpoint parse_peer(std::string_view text) {
+Endpoint parse_peer(std::string_view text, bool is_filter) {
   const bool has_port = text.starts_with('[') ? !text.ends_with(']') : std::ranges::count(text, ':') == 1;
   const bool has_brackets = text.starts_with('[') && text.ends_with(']');
   const Endpoint peer =
@@ -22,7 +22,8 @@ Endpoint parse_peer(std::string_view text) {
   // Multicast, and IPv6 link-local.
   const bool is_scoped = peer.address.is_ipv4() ? first_word >> 28 == 0xe
                                                 : first_word >> 24 == 0xff || first_word >> 22 == 0x3fa;
-  if (peer.port == 0 || is_unspecified(peer.address) || is_loopback(peer.address) || is_scoped) {
+  if (peer.port == 0 || is_unspecified(peer.address) || (is_loopback(peer.address) && !is_filter) ||
+      is_scoped) {
     throw InputError(fmt::format(
         "\"{}\" cannot be a peer; give a server's own routable address, and optionally a port other than 0",
         text));
@@ -30,12 +31,14 @@ Endpoint parse_peer(std::string_view text) {
   return peer;
 }
 
-void declare_directory_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services) {
+void declare_reader_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services,
+                            bool is_filter) {
   options
       .add_option("peer", "ADDR[:PORT]",
-                  "A server of the fleet, which may be this one; enables session forwarding",
-                  [&config](const std::string& text) {
-                    const Endpoint peer = parse_peer(text);
+                  is_filter ? "A server of the fleet, whose sessions pass while forged segments are dropped"
+                            : "A server of the fleet, which may be this one; enables session forwarding",
+                  [&config, is_filter](const std::string& text) {
+                    const Endpoint peer = parse_peer(text, is_filter);
                     if (std::ranges::count(config.peers, peer.address, &Endpoint::address) != 0)
                       throw InputError(fmt::format("{} is listed twice", format_address(peer.address)));
                     if (config.peers.size() == kMaxPeerCount)
@@ -44,10 +47,6 @@ void declare_directory_options(OptionSet& options, DirectoryConfig& config, cons
                   })
       .set_repeatable()
       .set_reloadable(config.peers);
-  options
-      .add_integer("owner-timeout-s", "Seconds for which a silent peer keeps its sessions",
-                   config.owner_timeout_s, 1, 86'400)
-      .set_reloadable(config.owner_timeout_s);
   options
       .add_option("directory-size-mib", "N", "Size of the table of all peers' sessions, 80,000 for each MiB",
                   [&config](const std::string& text) {
@@ -66,6 +65,14 @@ void declare_directory_options(OptionSet& options, DirectoryConfig& config, cons
                       format_address(peer.address)));
     }
   });
+}
+
+void declare_directory_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services) {
+  declare_reader_options(options, config, services, false);
+  options
+      .add_integer("owner-timeout-s", "Seconds for which a silent peer keeps its sessions",
+                   config.owner_timeout_s, 1, 86'400)
+      .set_reloadable(config.owner_timeout_s);
 }
 
 }  // namespace syntick::directory

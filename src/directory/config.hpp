@@ -19,9 +19,13 @@ struct DirectoryConfig {
 };
 
 // "192.0.2.1", "192.0.2.1:9768", "2001:db8::1" or "[2001:db8::1]:9768". Throws InputError.
-Endpoint parse_peer(std::string_view text);
+// A filter forwards nothing to its peers, so it may reach one on its own host.
+Endpoint parse_peer(std::string_view text, bool is_filter = false);
 
-// Declares --peer, --owner-timeout-s and --directory-size-mib. `services` is the target of --service.
+// Declares --peer and --directory-size-mib. `services` is the target of --service.
+void declare_reader_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services,
+                            bool is_filter);
+// For a server: those, and --owner-timeout-s.
 void declare_directory_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services);
 
 }  // namespace syntick::directory

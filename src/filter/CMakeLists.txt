@@ -1,3 +1,3 @@
 add_subdirectory(dpdk)
 add_subdirectory(xdp)
-syntick_add_library(syntick_filter syntick_node syntick_responder syntick_tunnel)
+syntick_add_library(syntick_filter syntick_node syntick_responder syntick_screen syntick_tunnel)

@@ -8,6 +8,7 @@
 #include "filter/transport.hpp"
 #include "node/announcement_table.hpp"
 #include "node/daemon_command.hpp"
+#include "screen/filter_directory.hpp"
 
 namespace syntick {
 namespace {
@@ -21,6 +22,7 @@ class FilterDaemon final : public Daemon {
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_);
     policy_.declare_options(options);
+    screening_.declare_options(options, config_.services);
     declare_filter_announcement_options(options, announcement_);
     for (const auto& transport : transports_) transport->declare_options(options, config_);
     options.add_validator([this] { select_transport(); });
@@ -32,9 +34,13 @@ class FilterDaemon final : public Daemon {
     for (uint32_t index = 0; index < config_.worker_count; ++index)
       filters_.emplace_back(config_.services, state).follow_services(service_updates_);
     for (Filter& filter : filters_) filter.set_sample_ring(node.get_sample_ring());
+    directory_.emplace(node, transport_->can_screen_segments())
+        .set_config(screening_, policy_.standby_hold_s);
+    for (Filter& filter : filters_) filter.get_screen().set_state(directory_->get_state());
     node.set_reload_handler([this, state](const ServiceSet& services) {
       service_updates_.store_value(transport_->set_services(services));
       policy_.apply_limits(*state);
+      directory_->set_config(screening_, policy_.standby_hold_s);
     });
     node.add_traffic_source([this](TrafficCounts& totals) {
       for (const Filter& filter : filters_) filter.get_counters().traffic.add_to_totals(totals);
@@ -75,7 +81,15 @@ class FilterDaemon final : public Daemon {
     return sum;
   }
 
-  void add_metrics(MetricRegistry& metrics) const {
+  void add_metrics(MetricRegistry& metrics) {
+    metrics.add_labeled_counter("screening", "Segments that a filter with `peer` has passed, by the reason.",
+                                "result", kPassReasonNames, [this](size_t index) {
+                                  uint64_t sum = 0;
+                                  for (Filter& filter : filters_)
+                                    sum +=
+                                        filter.get_screen().get_passed_count(static_cast<PassReason>(index));
+                                  return sum;
+                                });
     metrics.add_labeled_counter(
         "packets", "Packets received, by outcome.", "outcome", kOutcomeNames, [this](size_t index) {
           return transport_->count_own_packets(static_cast<Outcome>(index)) +
@@ -99,6 +113,8 @@ class FilterDaemon final : public Daemon {
 
   NodeConfig config_;
   FilterPolicy policy_;
+  ScreeningConfig screening_;
+  std::optional<FilterDirectory> directory_;
   FilterAnnouncement announcement_;
   Published<ServiceSet> service_updates_;
   std::deque<Filter> filters_;

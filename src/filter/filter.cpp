@@ -32,7 +32,7 @@ SYNTICK_INLINE uint64_t hash_syn(const KeyedHash& hash, PacketView packet, const
 }  // namespace
 
 Filter::Filter(const ServiceSet& services, std::shared_ptr<FilterState> state, InstructionSet instruction_set)
-    : responder_(services, instruction_set), state_(std::move(state)) {
+    : responder_(services, instruction_set), screen_(instruction_set), state_(std::move(state)) {
   responder_.look_up_known_syns({&state_->shares.hash, &state_->known_syn_tags});
 }
 
@@ -83,8 +83,14 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   }
   if (probe_log_ != nullptr) handle_probes(packets, keys);
 
-  const uint32_t segment_count = count_outcomes();
-  if (segment_count != 0) validate_segments(packets, keys, segment_count);
+  CompletionCounts completions;
+  const bool has_peers = screen_.screen_batch(packets, keys, now_ns_, state_->standby, result_, completions);
+  const uint32_t segment_count = count_outcomes(packet_count);
+  if (has_peers) {
+    record_completions(packets, completions, 1);
+  } else if (segment_count != 0) {
+    validate_segments(packets, keys, segment_count);
+  }
   counters_.traffic.count_batch(result_, packet_count, false);
   return result_;
 }
@@ -165,40 +171,49 @@ void Filter::handle_probes(std::span<const PacketView> packets, const LiveKeys& 
 }
 
 // Returns the number of kSegment packets.
-uint32_t Filter::count_outcomes() {
+uint32_t Filter::count_outcomes(uint32_t packet_count) {
   const auto count_packets = [&](Outcome outcome, uint32_t count) {
     counters_.packets[static_cast<size_t>(outcome)].add(count);
   };
   count_packets(Outcome::kSynAnswered, result_.reply_count);
   count_packets(Outcome::kShed, result_.shed_count);
   uint32_t segment_count = 0;
-  for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
-    if (result_.outcomes[index] == Outcome::kSegment) {
-      ++segment_count;
-    } else {
-      count_packets(result_.outcomes[index], 1);
+  for (uint32_t first = 0; first < packet_count && result_.other_count != 0; first += kMaxChunkSize) {
+    const Outcome* outcomes = result_.outcomes + first;
+    uint64_t bits = get_chunk_mask(first, packet_count) & ~find_bytes(outcomes, Outcome::kSynAnswered) &
+                    ~find_bytes(outcomes, Outcome::kShed);
+    // A chunk has few different outcomes.
+    while (bits != 0) {
+      const Outcome outcome = outcomes[std::countr_zero(bits)];
+      const uint64_t matches = find_bytes(outcomes, outcome) & bits;
+      count_packets(outcome, std::popcount(matches));
+      if (outcome == Outcome::kSegment) segment_count += std::popcount(matches);
+      bits ^= matches;
     }
   }
-  count_packets(Outcome::kSegment, segment_count);
   return segment_count;
 }
 
-// Every segment passes, whatever the result: a forged ACK looks like one of a session that predates the
-// filter.
+// Without `peer` every segment passes, whatever the result: a forged ACK looks like one of a session that
+// predates the filter.
 void Filter::validate_segments(std::span<const PacketView> packets, const LiveKeys& keys,
                                uint32_t segment_count) {
-  const auto count_completions = [&](Validation validation, uint32_t count) {
-    counters_.completions[static_cast<size_t>(validation)].add(count);
-  };
   if (is_backlogged() &&
       !validation_bucket_.take_tokens(kValidationLimit, static_cast<int64_t>(now_ns_ / kMillisecondNs),
                                       segment_count)) {
     skipped_segment_count_ += segment_count;
-    return count_completions(Validation::kSkipped, segment_count);
+    return counters_.completions[static_cast<size_t>(Validation::kSkipped)].add(segment_count);
   }
   // Without the weight, the SYNs of the skipped batches' handshakes would look like a flood.
   const uint64_t weight = 1 + std::exchange(skipped_segment_count_, 0) / segment_count;
-  const CompletionCounts counts = responder_.count_completions(packets, result_, keys);
+  record_completions(packets, responder_.count_completions(packets, result_, keys), weight);
+}
+
+void Filter::record_completions(std::span<const PacketView> packets, const CompletionCounts& counts,
+                                uint64_t weight) {
+  const auto count_completions = [&](Validation validation, uint32_t count) {
+    counters_.completions[static_cast<size_t>(validation)].add(count);
+  };
   count_completions(Validation::kInvalid, counts.invalid);
   for (const uint16_t index : std::span(counts.valid_indexes, counts.valid)) {
     Segment completion;

@@ -6,6 +6,7 @@
 #include "probe/log.hpp"
 #include "responder/traffic_counter.hpp"
 #include "sample/batch_sampler.hpp"
+#include "screen/segment_screen.hpp"
 
 namespace syntick {
 
@@ -28,6 +29,7 @@ class Filter {
 
   // Recognizes probes, unless `log` is null. It must outlive the filter.
   void set_probe_log(ProbeLog* log) { probe_log_ = log; }
+  SegmentScreen& get_screen() { return screen_; }
   void set_sample_ring(SampleRing& ring) { sampler_.set_ring(ring); }
 
   // See Responder::set_prefetch_queue().
@@ -49,10 +51,13 @@ class Filter {
   bool pass_syns_on_standby(std::span<const PacketView> packets);
   void pass_known_syns(std::span<const PacketView> packets);
   void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
-  uint32_t count_outcomes();
+  uint32_t count_outcomes(uint32_t packet_count);
   void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count);
+  void record_completions(std::span<const PacketView> packets, const CompletionCounts& counts,
+                          uint64_t weight);
 
   Responder responder_;
+  SegmentScreen screen_;
   const Published<ServiceSet>* service_updates_ = nullptr;
   uint64_t services_version_ = 0;
   ProbeLog* probe_log_ = nullptr;

@@ -20,6 +20,9 @@ class FilterTransport {
   virtual std::string get_selecting_flag() const = 0;
   virtual bool is_selected() const = 0;
 
+  // False if packets pass without a Filter.
+  virtual bool can_screen_segments() const { return true; }
+
   // Called first. Returns the initialized state that all Filters share.
   virtual std::shared_ptr<FilterState> create_state(const NodeConfig& /*config*/,
                                                     const FilterPolicy& policy) {

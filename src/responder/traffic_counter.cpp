@@ -21,8 +21,9 @@ void TrafficCounter::count_batch(const BatchResult& result, uint32_t packet_coun
     if (has_connections) remaining &= ~find_bytes(outcomes, Outcome::kSegment);
     count_kind(find_bytes(flags, kRst, kRst), TrafficKind::kRst);
     count_kind(find_bytes(flags, kSyn, kSyn), TrafficKind::kSynAck);
-    // A filter cannot tell a forged ACK from a session's, so only segments without that flag count.
-    count_kind(find_bytes(flags, uint8_t{0}, kAck), TrafficKind::kAck);
+    // Unless it screens them, a filter cannot tell a forged ACK from a session's.
+    count_kind(find_bytes(flags, uint8_t{0}, kAck) | find_bytes(outcomes, Outcome::kScreened),
+               TrafficKind::kAck);
   }
   visit_outcomes(result.outcomes, packet_count, Outcome::kStandby,
                  [&](uint32_t index) { add_count(result.service_indexes[index], TrafficKind::kHandshake); });

@@ -6,17 +6,12 @@ import pytest
 
 from linux.network import FILTER_LINK, NODE_INTERFACE, configure_host
 from linux.sessions import Sessions
-from support.dpdk import SYNTICK_DPDK, format_veth_port
+from support.dpdk import DROP_RULES, PORT_INTERFACE, SYNTICK_DPDK, format_veth_port
 from support.filter_tier import FILTER_SYN_ACKS, FilterTier
 from support.processes import SYNTICK
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.dpdk]
-
-PORT_INTERFACE = "port0"
-# A packet socket comes before this hook, so DPDK alone gets the veth's frames, as it would a card's.
-DROP_RULES = (f"table netdev port {{ chain ingress {{ type filter hook ingress device {PORT_INTERFACE} "
-              "priority 0; policy drop; }; }\n")
 
 
 def replace_xdp_filter(tier):

@@ -12,6 +12,10 @@ SYNTICK_DPDK = BIN_DIRECTORY / "syntick-dpdk"
 TAP_INTERFACE = "lab-tap"
 FILTER_MAC, ROUTER_MAC = "02:00:00:00:00:01", "02:00:00:00:00:fe"
 RING_SIZE = 512
+PORT_INTERFACE = "port0"
+# A packet socket comes before this hook, so DPDK alone gets the veth's frames, as it would a card's.
+DROP_RULES = (f"table netdev port {{ chain ingress {{ type filter hook ingress device {PORT_INTERFACE} "
+              "priority 0; policy drop; }; }\n")
 
 
 def format_veth_port(interface):

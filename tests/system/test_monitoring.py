@@ -73,7 +73,7 @@ def test_metrics_pass_promtool_and_include_those_of_the_rules(running_nodes, wat
     for page in pages:
         run_command("promtool", "check", "metrics", input=page)
     names = set(re.findall(r"^# TYPE (\w+)", "".join(pages), re.MULTILINE))
-    kernel_names = {"syntick_directory_problems", "syntick_xdp_active"}
+    kernel_names = {"syntick_xdp_active"}
     assert set(re.findall(r"syntick_\w+", RULES_PATH.read_text())) - names == kernel_names
 
 

@@ -22,11 +22,31 @@ SYNTICK_INLINE uint32_t match_tags(const SipKey& key, const SynIdentity<WordPair
   return matches;
 }
 
+// Reads two vectors of segments with minimal IP headers: the SYNs and the cookies that they would
+// acknowledge.
+template <class Lanes, bool kIsIpv4>
+SYNTICK_INLINE void load_completions(const PacketView* packets,
+                                     SynIdentity<WordPair<Lanes>, kIsIpv4>& identity,
+                                     WordPair<Lanes>& cookies) {
+  using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;
+  constexpr int kFirstWord = SynAck<uint32_t, kIsIpv4>::kTcpIndex - Identity::kPorts;
+  SYNTICK_UNROLL
+  for (int vector = 0; vector < 2; ++vector) {
+    typename Lanes::Word words[kFirstWord + 16];
+    load_words<Lanes>(packets + vector * Lanes::kCount, kFirstWord, words);
+    auto& sequence = words[kFirstWord + Identity::kSequence];
+    sequence = Lanes::swap_bytes(Lanes::swap_bytes(sequence) - 1);
+    SYNTICK_UNROLL
+    for (int index = 0; index < Identity::kWordCount; ++index)
+      identity.words[index].vectors[vector] = words[kFirstWord + index];
+    cookies.vectors[vector] = Lanes::swap_bytes(words[kFirstWord + Identity::kWordCount]) - 1;
+  }
+}
+
 template <class Lanes, bool kIsIpv4>
 uint32_t keep_tag_matches(const LiveKeys& keys, const PacketView* packets, uint16_t* indexes,
                           uint32_t count) {
   using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;
-  constexpr int kFirstWord = SynAck<uint32_t, kIsIpv4>::kTcpIndex - Identity::kPorts;
   constexpr uint32_t kStep = 2 * Lanes::kCount;
 
   uint32_t match_count = 0;
@@ -36,17 +56,7 @@ uint32_t keep_tag_matches(const LiveKeys& keys, const PacketView* packets, uint1
       step_packets[lane] = packets[indexes[get_min(first + lane, count - 1)]];
     Identity identity;
     WordPair<Lanes> cookies;
-    SYNTICK_UNROLL
-    for (int vector = 0; vector < 2; ++vector) {
-      typename Lanes::Word words[kFirstWord + 16];
-      load_words<Lanes>(step_packets + vector * Lanes::kCount, kFirstWord, words);
-      auto& sequence = words[kFirstWord + Identity::kSequence];
-      sequence = Lanes::swap_bytes(Lanes::swap_bytes(sequence) - 1);
-      SYNTICK_UNROLL
-      for (int index = 0; index < Identity::kWordCount; ++index)
-        identity.words[index].vectors[vector] = words[kFirstWord + index];
-      cookies.vectors[vector] = Lanes::swap_bytes(words[kFirstWord + Identity::kWordCount]) - 1;
-    }
+    load_completions(step_packets, identity, cookies);
     uint32_t matches = 0;
     for (uint32_t index = 0; index < keys.count; ++index)
       matches |= match_tags(keys.keys[index].hash_key, identity, cookies);

@@ -1,0 +1,2 @@
+add_subdirectory(lanes)
+syntick_add_library(syntick_screen syntick_feeds syntick_responder syntick_screen_lanes)

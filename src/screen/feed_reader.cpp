@@ -1,0 +1,105 @@
+#include "screen/feed_reader.hpp"
+
+#include <fmt/core.h>
+
+namespace syntick {
+
+using directory::Owner;
+using directory::PeerState;
+
+FeedReader::FeedReader(ScreeningState& state, ScreeningTables& tables)
+    : state_(state), tables_(tables), table_(tables.sessions, tables.hash_key) {
+  table_.keep_all_owners();
+  table_.set_retention_ms(kRetentionMs);
+  subscriber_.set_filter_handler([this](Owner owner, directory::FilterMessage& message) {
+    std::visit([&](auto& body) { handle_message(owner, body); }, message);
+  });
+}
+
+void FeedReader::update_state(std::span<const Endpoint> configured, std::span<const BaseKey> keys,
+                              int64_t now_ms) {
+  constexpr uint32_t kSweepPartCount = 100;  // one pass in 10 s
+  if (!keys.empty() && !std::ranges::equal(keys, keys_)) {
+    keys_.assign(keys.begin(), keys.end());
+    tls_.set_keys(keys);
+  }
+  if (!std::ranges::equal(configured, configured_)) {
+    configured_.assign(configured.begin(), configured.end());
+    has_new_list_ = true;
+  }
+  subscriber_.maintain_peers(now_ms);
+  update_servers(now_ms);
+  const bool has_all_servers = !configured.empty() && servers_.endpoints.size() <= directory::kMaxPeerCount;
+  int64_t complete_until_ms = has_all_servers ? now_ms : INT32_MIN;
+  for (const auto& [owner, peer] : subscriber_.get_peers()) {
+    if (!is_expired(peer))
+      complete_until_ms =
+          std::min<int64_t>(complete_until_ms, peer.hello ? peer.complete_until_ms : INT32_MIN);
+  }
+  state_.complete_until_ms = complete_until_ms;
+  table_.sweep_part(kSweepPartCount, now_ms);
+}
+
+FeedReport FeedReader::make_report() const {
+  FeedReport report;
+  report.capacity = table_.get_capacity();
+  report.server_count = servers_.endpoints.size();
+  if (report.server_count > directory::kMaxPeerCount)
+    report.problems.push_back(
+        fmt::format("the servers' lists name more than {} peers", directory::kMaxPeerCount));
+  for (const Endpoint& endpoint : std::span(servers_.endpoints).subspan(configured_.size()))
+    report.unlisted_servers.push_back(format_endpoint(endpoint));
+  for (const auto& [owner, peer] : subscriber_.get_peers()) {
+    report.entry_count += table_.get_entry_count(owner);
+    if (peer.state == PeerState::kCurrent || is_expired(peer)) continue;
+    report.problems.push_back(fmt::format(
+        "no segment is screened without the feed of server {}: {}", format_endpoint(peer.endpoint),
+        peer.has_refused
+            ? "it refuses connections; start `syntick server` there with `peer` set, or remove it from "
+              "every list"
+        : peer.error.empty() ? "no message arrives"
+                             : peer.error));
+  }
+  return report;
+}
+
+void FeedReader::handle_message(Owner owner, std::vector<directory::ListedPeer>& peers) {
+  peer_lists_[owner] = std::move(peers);
+  has_new_list_ = true;
+}
+
+void FeedReader::handle_message(Owner /*owner*/, const std::vector<directory::LinuxHandshake>& handshakes) {
+  const auto now_ns = static_cast<uint64_t>(get_monotonic_ns());
+  for (const auto& [flow, sequence] : handshakes)
+    tables_.get_handshakes().record_syn(directory::compute_fingerprint(tables_.hash_key, flow), sequence,
+                                        now_ns);
+}
+
+// Only after a change, because 600 servers' lists have 360,000 entries.
+void FeedReader::update_servers(int64_t now_ms) {
+  std::vector<KnownServer> known;
+  std::vector<PeerState> states;
+  for (const auto& [owner, peer] : subscriber_.get_peers()) {
+    known.push_back({peer.endpoint, peer.state, peer_lists_[owner]});
+    states.push_back(peer.state);
+  }
+  if (!std::exchange(has_new_list_, false) && states == peer_states_) return;
+  peer_states_ = std::move(states);
+  const std::vector<Endpoint> old_endpoints =
+      std::exchange(servers_, select_servers(configured_, known)).endpoints;
+  if (old_endpoints == servers_.endpoints) return;
+  subscriber_.set_peers(std::span(servers_.endpoints)
+                            .first(std::min<size_t>(servers_.endpoints.size(), directory::kMaxPeerCount)),
+                        now_ms);
+  // A new server may have got a removed one's index.
+  const auto& peers = subscriber_.get_peers();
+  std::erase_if(peer_lists_,
+                [&](const auto& item) { return !peers.contains(item.first) || !peers.at(item.first).hello; });
+  has_new_list_ = true;
+}
+
+bool FeedReader::is_expired(const directory::Peer& peer) const {
+  return std::ranges::count(servers_.expired_endpoints, peer.endpoint) != 0;
+}
+
+}  // namespace syntick

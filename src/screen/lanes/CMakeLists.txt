@@ -1,0 +1,1 @@
+syntick_add_lanes_library(syntick_screen_lanes)

@@ -1,0 +1,278 @@
+#include "screen/segment_screen.hpp"
+
+#include <array>
+#include <bitset>
+#include <utility>
+
+#include "packet/parse.hpp"
+#include "responder/byte_masks.hpp"
+#include "screen/lanes/lookup_job.hpp"
+
+namespace syntick {
+namespace {
+
+// Below this, filling the lanes costs more than hashing each segment.
+constexpr uint32_t kMinLaneSegmentCount = 4;
+
+// Some of a batch's segments, and what their lookups have found. Bits are indexed like `indexes`.
+struct SegmentList {
+  static constexpr uint32_t kWordCount = kMaxBatchSize / 64;
+
+  PacketView packets[kMaxBatchSize];
+  uint16_t indexes[kMaxBatchSize];
+  uint32_t fingerprints[2][kMaxBatchSize];
+  uint64_t session_bits[kWordCount];
+  uint64_t handshake_bits[kWordCount];
+  uint64_t cookie_bits[kWordCount];
+  uint32_t count;
+
+  uint64_t get_fingerprint(uint32_t position) const {
+    return join_words(fingerprints[0][position], fingerprints[1][position]);
+  }
+
+  // Calls visit(word index, the mask of its valid bits).
+  void visit_words(const auto& visit) const {
+    for (uint32_t first = 0; first < count; first += 64) visit(first / 64, get_chunk_mask(first, count));
+  }
+  // Of the segments that neither table admits.
+  uint64_t get_unknown_bits(uint32_t word) const { return ~(session_bits[word] | handshake_bits[word]); }
+};
+
+enum ListIndex : uint8_t { kIpv4List, kIpv6List, kGeneralList, kListCount };
+
+// For a packet that the responder has found well-formed, except perhaps for its TCP options.
+Segment parse_headers(PacketView packet) {
+  Segment segment;
+  parse_segment(packet, segment);
+  return segment;
+}
+
+}  // namespace
+
+struct SegmentScreen::Batch {
+  Batch(std::span<const PacketView> all_packets, const LiveKeys& live_keys, uint64_t time_ns,
+        ScreeningTables& shared_tables, BatchResult& batch_result)
+      : packets(all_packets), keys(live_keys), now_ns(time_ns), tables(shared_tables), result(batch_result) {}
+
+  void record_passed_syns() {
+    for (const Outcome outcome : {Outcome::kStandby, Outcome::kSmallMss}) {
+      visit_outcomes(result.outcomes, packets.size(), outcome, [&](uint32_t index) {
+        const Segment syn = parse_headers(packets[index]);
+        tables.get_handshakes().record_syn(directory::compute_fingerprint(tables.hash_key, syn.flow),
+                                           syn.sequence + 1, now_ns);
+      });
+    }
+  }
+
+  // Has no branch on the address family, which an attacker would vary.
+  void list_segments() {
+    uint32_t ipv4_count = 0;  // in registers
+    uint32_t ipv6_count = 0;
+    uint32_t general_count = 0;
+    visit_outcomes(result.outcomes, packets.size(), Outcome::kSegment,
+                   [&, all = packets.data()](uint32_t index) {
+                     const PacketView packet = all[index];
+                     const uint32_t is_ipv4 = packet.data[0] == 0x45;
+                     const uint32_t is_ipv6 = (packet.data[0] >> 4 == 6) & (packet.data[6] == kProtocolTcp);
+                     if (is_ipv4 + is_ipv6 == 0) [[unlikely]] {
+                       lists[kGeneralList].packets[general_count] = packet;
+                       lists[kGeneralList].indexes[general_count++] = index;
+                       return;
+                     }
+                     const uint32_t position = ipv4_count ^ ((ipv4_count ^ ipv6_count) & (0 - is_ipv6));
+                     lists[is_ipv6].packets[position] = packet;
+                     lists[is_ipv6].indexes[position] = index;
+                     ipv4_count += is_ipv4;
+                     ipv6_count += is_ipv6;
+                   });
+    lists[kIpv4List].count = ipv4_count;
+    lists[kIpv6List].count = ipv6_count;
+    lists[kGeneralList].count = general_count;
+  }
+
+  void look_up_on_lanes(SegmentList& list, void (*look_up)(const LookupJob&)) {
+    for (uint32_t position = list.count; position % kMaxLookupStep != 0; ++position)
+      list.packets[position] = list.packets[0];
+    look_up({list.packets,
+             list.count,
+             &keys,
+             &tables.hash_key,
+             tables.sessions.data(),
+             get_bucket_mask(),
+             &tables.get_handshakes(),
+             {list.fingerprints[0], list.fingerprints[1]},
+             reinterpret_cast<uint8_t*>(list.session_bits),
+             reinterpret_cast<uint8_t*>(list.handshake_bits),
+             reinterpret_cast<uint8_t*>(list.cookie_bits)});
+  }
+
+  // Leaves every segment's cookie and handshake to the later steps.
+  void look_up_one_by_one(SegmentList& list) {
+    for (uint32_t position = 0; position < list.count; ++position) {
+      const uint64_t fingerprint =
+          directory::compute_fingerprint(tables.hash_key, parse_headers(list.packets[position]).flow);
+      list.fingerprints[0][position] = fingerprint;
+      list.fingerprints[1][position] = fingerprint >> 32;
+      for (const directory::Bucket* bucket : get_buckets(fingerprint)) __builtin_prefetch(bucket);
+      __builtin_prefetch(&tables.get_handshakes().buckets[fingerprint % RecentHandshakes::kBucketCount]);
+    }
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      list.handshake_bits[word] = list.cookie_bits[word] = mask;
+      visit_bits(mask, 64 * word, [&](uint32_t position) {
+        const uint64_t fingerprint = list.get_fingerprint(position);
+        for (directory::Bucket* bucket : get_buckets(fingerprint))
+          list.session_bits[word] |= uint64_t{directory::find_entry(*bucket, fingerprint) != nullptr}
+                                     << position % 64;
+      });
+    });
+  }
+
+  void look_up_segments(InstructionSet instruction_set) {
+    for (const ListIndex index : {kIpv4List, kIpv6List, kGeneralList}) {
+      SegmentList& list = lists[index];
+      list.visit_words([&](uint32_t word, uint64_t /*mask*/) {
+        list.session_bits[word] = list.handshake_bits[word] = list.cookie_bits[word] = 0;
+      });
+      if (index == kGeneralList || list.count < kMinLaneSegmentCount ||
+          instruction_set == InstructionSet::kScalar) {
+        look_up_one_by_one(list);
+      } else if (instruction_set == InstructionSet::kAvx2) {
+        look_up_on_lanes(list, index == kIpv4List ? look_up_with_avx2<true> : look_up_with_avx2<false>);
+      } else {
+        look_up_on_lanes(list, index == kIpv4List ? look_up_with_avx512<true> : look_up_with_avx512<false>);
+      }
+    }
+  }
+
+  // Leaves the valid ones in `cookie_bits`.
+  void validate_cookies(SegmentList& list, CompletionCounts& completions) {
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      visit_bits(std::exchange(list.cookie_bits[word], 0) & mask, 64 * word, [&](uint32_t position) {
+        const Segment segment = parse_headers(list.packets[position]);
+        Handshake handshake{};
+        if (!segment.is_completion_candidate() || !validate_completion(keys, segment, handshake)) return;
+        list.cookie_bits[word] |= uint64_t{1} << position % 64;
+        completed_flows[list.fingerprints[1][position] % completed_flows.size()] = true;
+        completions.valid_indexes[completions.valid++] = list.indexes[position];
+        tables.get_handshakes().record_completion(list.get_fingerprint(position), now_ns);
+      });
+    });
+  }
+
+  // The lookup has missed the handshakes that this batch completes.
+  void mark_completed_flows(SegmentList& list) const {
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      uint64_t bits = 0;
+      for (uint32_t bit = std::bit_width(mask); bit-- != 0;)
+        bits = 2 * bits + completed_flows[list.fingerprints[1][64 * word + bit] % completed_flows.size()];
+      list.handshake_bits[word] |= bits;
+    });
+  }
+
+  // Leaves in `handshake_bits` the segments that pass for no other reason.
+  void admit_handshakes(SegmentList& list) {
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      uint64_t& bits = list.handshake_bits[word];
+      bits = (bits | list.cookie_bits[word]) & mask & ~list.session_bits[word];
+      visit_bits(bits & ~list.cookie_bits[word], 64 * word, [&](uint32_t position) {
+        if (!tables.get_handshakes().admit_segment(list.get_fingerprint(position),
+                                                   parse_headers(list.packets[position]).sequence, now_ns))
+          bits &= ~(uint64_t{1} << position % 64);
+      });
+    });
+  }
+
+  // `get_bits` takes a list and the index of a word.
+  uint32_t count_segments(const auto& get_bits) const {
+    uint32_t count = 0;
+    for (const SegmentList& list : lists)
+      list.visit_words(
+          [&](uint32_t word, uint64_t mask) { count += std::popcount(get_bits(list, word) & mask); });
+    return count;
+  }
+
+  uint32_t count_passed_acks() const {
+    uint32_t count = 0;
+    for (uint32_t first = 0; first < packets.size(); first += kMaxChunkSize) {
+      count += std::popcount(find_bytes(result.outcomes + first, Outcome::kSegment) &
+                             find_bytes(result.tcp_flags + first, kAck, kSyn | kAck | kRst) &
+                             get_chunk_mask(first, packets.size()));
+    }
+    return count;
+  }
+
+  uint32_t get_bucket_mask() const { return tables.sessions.size() - 1; }
+  std::array<directory::Bucket*, 2> get_buckets(uint64_t fingerprint) const {
+    const uint32_t index = fingerprint & get_bucket_mask();
+    return {&tables.sessions[index], &tables.sessions[directory::get_other_bucket_index(index, fingerprint)]};
+  }
+
+  std::span<const PacketView> packets;
+  const LiveKeys& keys;
+  uint64_t now_ns;
+  ScreeningTables& tables;
+  BatchResult& result;
+  SegmentList lists[kListCount];
+  std::bitset<2048> completed_flows;  // by the fingerprints' high halves
+};
+
+bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint64_t now_ns,
+                                 Standby& standby, BatchResult& result, CompletionCounts& completions) {
+  ScreeningTables* tables = state_ == nullptr ? nullptr : state_->tables.load(std::memory_order_acquire);
+  if (tables == nullptr) return false;
+  if (result.other_count == 0) return true;
+  // Before the lookups, which then see every entry that this covers. Without keys, no cookie is known.
+  const bool is_complete = state_->is_complete(now_ns) && keys.count != 0;
+  Batch batch(packets, keys, now_ns, *tables, result);
+  batch.record_passed_syns();
+  batch.list_segments();
+  batch.look_up_segments(instruction_set_);
+  for (SegmentList& list : batch.lists) batch.validate_cookies(list, completions);
+  for (SegmentList& list : batch.lists) {
+    if (completions.valid != 0) batch.mark_completed_flows(list);
+    batch.admit_handshakes(list);
+  }
+  count_passed(PassReason::kSession, batch.count_segments([](const SegmentList& list, uint32_t word) {
+    return list.session_bits[word];
+  }));
+  count_passed(PassReason::kHandshake, batch.count_segments([](const SegmentList& list, uint32_t word) {
+    return list.handshake_bits[word];
+  }));
+  const uint32_t unknown_count = batch.count_segments(
+      [](const SegmentList& list, uint32_t word) { return list.get_unknown_bits(word); });
+  if (!is_complete) {
+    count_passed(PassReason::kIncomplete, unknown_count);
+  } else if (unknown_count == 0 || state_->flood.should_pass_syns(unknown_count, now_ns)) {
+    count_passed(PassReason::kNoFlood, unknown_count);
+  } else {
+    limit_unknown_segments(batch, standby);
+  }
+  completions.invalid = batch.count_passed_acks() - completions.valid;
+  return true;
+}
+
+void SegmentScreen::limit_unknown_segments(Batch& batch, Standby& standby) {
+  // Each SYN that passes admits segments, so a forger must get none through.
+  if (const uint64_t until_ns = state_->flood.answer_until_ns.load();
+      standby.answer_until_ns.load() < until_ns)
+    standby.answer_until_ns.store(until_ns);
+  Outcome* const outcomes = batch.result.outcomes;
+  for (const SegmentList& list : batch.lists) {
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      uint64_t bits = list.get_unknown_bits(word) & mask;
+      const uint32_t count = std::popcount(bits);
+      if (budget_position_ < count) {
+        uint64_t later_bits = bits;
+        for (uint32_t skipped = 0; skipped < budget_position_; ++skipped) later_bits &= later_bits - 1;
+        bits ^= later_bits & (0 - later_bits);
+        budget_position_ += kBudgetInterval;
+        count_passed(PassReason::kBudget, 1);
+      }
+      budget_position_ -= count;
+      visit_bits(bits, 64 * word,
+                 [&](uint32_t position) { outcomes[list.indexes[position]] = Outcome::kScreened; });
+    });
+  }
+}
+
+}  // namespace syntick

@@ -1,0 +1,1 @@
+syntick_add_test(screen_test syntick_filter)
