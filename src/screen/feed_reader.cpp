@@ -37,7 +37,7 @@ void FeedReader::update_state(std::span<const Endpoint> configured, std::span<co
           std::min<int64_t>(complete_until_ms, peer.hello ? peer.complete_until_ms : INT32_MIN);
   }
   state_.complete_until_ms = complete_until_ms;
-  table_.sweep_part(kSweepPartCount, now_ms);
+  table_.sweep_part(kSweepPartCount);
 }
 
 FeedReport FeedReader::make_report() const {

@@ -51,8 +51,8 @@ class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
   }
 
   Flow open_session() {
-    const directory::Claim claim{draw_syn().flow, false, 0};
-    EXPECT_TRUE(sessions_.store_claims(directory::kFirstPeer, {&claim, 1}, now_ns_ / kMillisecondNs));
+    const directory::Claim claim{draw_syn().flow, false, 0, 0};
+    EXPECT_TRUE(sessions_.store_claims(directory::kFirstPeer, {&claim, 1}));
     return claim.flow;
   }
 

@@ -19,19 +19,20 @@ class SharedClaimsTest : public testing::Test {
   }
 
   bool store_claim(Owner owner, bool is_closed, int64_t open_time_ms = 0) {
-    const Claim claim{flow_, is_closed, open_time_ms};
-    return table_.store_claims(owner, {&claim, 1}, now_ms_);
+    const Claim claim{flow_, is_closed, open_time_ms, static_cast<uint32_t>(open_time_ms / 1000)};
+    return table_.store_claims(owner, {&claim, 1});
   }
 
   bool has_flow_after(int64_t duration_ms) {
-    table_.sweep_part(1, now_ms_ += duration_ms);
+    now_ms_ += duration_ms;
+    table_.sweep_part(1);
     return table_.find_owner(flow_) != kNoOwner;
   }
 
   std::vector<Bucket> buckets_{kBucketsPerPage};
-  SessionTable table_{buckets_, {1, 2}};
-  Flow flow_{parse_address("198.18.0.1"), parse_address("192.0.2.1"), 40'000, 443};
   int64_t now_ms_ = 100 * kHourMs;
+  SessionTable table_{buckets_, {1, 2}, [this] { return now_ms_; }};
+  Flow flow_{parse_address("198.18.0.1"), parse_address("192.0.2.1"), 40'000, 443};
 };
 
 TEST_F(SharedClaimsTest, AnIdleSessionStaysForDaysAndForTheRetentionAfterItsEnd) {
@@ -47,9 +48,9 @@ TEST_F(SharedClaimsTest, ARebootedServersSessionStaysForTheRetention) {
   now_ms_ += kHourMs;
   for (int count = 0; count < 2; ++count) {
     table_.request_snapshot(kFirstPeer);
-    table_.apply_requests(now_ms_);
+    table_.apply_requests();
     table_.finish_snapshot(kFirstPeer);
-    table_.apply_requests(now_ms_);
+    table_.apply_requests();
     EXPECT_TRUE(has_flow_after(kSharedRetentionMs / 2));
   }
   EXPECT_FALSE(has_flow_after(3000));
