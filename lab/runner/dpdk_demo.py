@@ -9,9 +9,11 @@ import numpy
 from harness.command_line import EXIT_CODES, run_main
 from harness.errors import LabError
 from harness.host import get_usable_core_count
+from runner.judge import SAFETY_CHECK_NAMES
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, scale_scenario
 from runner.placement import make_local_inventory
 from runner.records import RunSettings
+from runner.report import Report
 from runner.results import read_results
 from runner.run import run_locally, run_machine
 from runner.scenario import Event, Scenario, Sessions
@@ -21,6 +23,16 @@ FULL_SCALE_CORE_COUNT = 32
 # The share of its capacity at which a filter catches up after a stall before its rings overflow.
 MAX_FILTER_UTILIZATION = 0.5
 CALIBRATION_INTERVAL_S = (1, 4)
+MAX_LOAD_REDUCTIONS = 4
+# Each scenario, and its flood as a share of the rate that passed before it.
+STAGES = {"one-filter": 1, "mixed-flood": 0.7}
+
+
+def _reduce_load(original: Scenario, factor: float) -> Scenario:
+    """Keeps the limit on the servers' cores, because it goes with their number."""
+    scenario = scale_scenario(original, factor)
+    scenario.pass_.max_server_core_increase = original.pass_.max_server_core_increase
+    return scenario
 
 
 def scale_to_cores(original: Scenario, core_count: int) -> tuple[Scenario, float]:
@@ -28,6 +40,8 @@ def scale_to_cores(original: Scenario, core_count: int) -> tuple[Scenario, float
     share = min(1, core_count / FULL_SCALE_CORE_COUNT)
     scale = float(f"{share**1.5:.2g}")
     scenario = scale_scenario(original, scale)
+    if limit := original.pass_.max_server_core_increase:
+        scenario.pass_.max_server_core_increase = limit * share
     scenario.fleet.servers = round(original.fleet.servers * share)
     for event in scenario.event:
         if event.role == "server":
@@ -54,23 +68,62 @@ def _measure_capacity(original: Scenario, output_directory: Path) -> float:
     return float(compute_counter_rates(record.memif_samples, "flood_replies", edges_s)[0])
 
 
+def is_overloaded(report: Report) -> bool:
+    """Whether the run missed only what a lighter load can cure."""
+    failed_names = {check.name for check in report.checks if check.is_measured and not check.has_passed}
+    has_violation = any(item.verdict == "violated" for name, item in report.promises.items() if name != "P4")
+    is_safe = failed_names.isdisjoint([*SAFETY_CHECK_NAMES, "crashes"]) and not has_violation
+    return report.verdict != "passed" and is_safe
+
+
+def _run_stage(name: str, scenario: Scenario, scale: float, output_directory: Path) -> list[Report]:
+    """Halves the load while this machine cannot carry it. Returns every run's report."""
+    print(f"\n== {scenario.description}")
+    reports: list[Report] = []
+    for reduction_count in range(MAX_LOAD_REDUCTIONS + 1):
+        factor = 0.5**reduction_count
+        scaled = _reduce_load(scenario, factor)
+        print(f"\n{'That was too much for this machine. ' if reports else ''}{_describe_load(scaled)}\n")
+        directory = output_directory / (f"{name}-{reduction_count + 1}" if reports else name)
+        reports.append(run_locally(name, scaled, scale * factor, directory))
+        if not is_overloaded(reports[-1]):
+            break
+    return reports
+
+
+def _describe_load(scenario: Scenario) -> str:
+    return (
+        f"{format_count(scenario.get_peak_flood_rate())} forged packets/s, {scenario.fleet.servers} servers, "
+        f"{format_count(scenario.get_peak_arrival_rate())} connections/s"
+    )
+
+
 def _run_demo() -> int:
     parser = argparse.ArgumentParser(prog="lab/demo-dpdk", description="Runs the main job on DPDK.")
-    parser.add_argument("--output", type=Path, default=Path("out/one-filter"), metavar="DIR")
-    output_directory = parser.parse_args().output
-    core_count, original = get_usable_core_count(), load_scenario(SCENARIO_DIRECTORY / "one-filter.toml")
-    scenario, scale = scale_to_cores(original, core_count)
-    print("== Measuring the filter's capacity\n")
-    capacity = _measure_capacity(scenario, output_directory / "calibration")
-    flood = scenario.flood[0]
-    flood.rate_pps = min(flood.rate_pps, float(f"{MAX_FILTER_UTILIZATION * capacity:.2g}"))
-    print(
-        f"\n== {original.description}\n\nThe full size needs {FULL_SCALE_CORE_COUNT} fast cores. On these "
-        f"{core_count}, the filter answered {format_count(capacity)} SYN/s, so this run has "
-        f"{format_count(flood.rate_pps)} SYN/s, {scenario.fleet.servers} servers and "
-        f"{format_count(scenario.get_peak_arrival_rate())} connections/s.\n"
-    )
-    return EXIT_CODES[run_locally("one-filter", scenario, scale, output_directory).verdict]
+    parser.add_argument("--output", type=Path, default=Path("out/dpdk"), metavar="DIR")
+    output_directory, core_count = parser.parse_args().output, get_usable_core_count()
+    reports: list[Report] = []
+    max_rate = None
+    for name, rate_share in STAGES.items():
+        scenario, scale = scale_to_cores(load_scenario(SCENARIO_DIRECTORY / f"{name}.toml"), core_count)
+        if max_rate is None:
+            print(f"== Measuring the filter's capacity\n\nThe full size needs {FULL_SCALE_CORE_COUNT} cores.")
+            capacity = _measure_capacity(scenario, output_directory / "calibration")
+            print(f"\nOn these {core_count}, the filter answered {format_count(capacity)} SYN/s.")
+            max_rate = MAX_FILTER_UTILIZATION * capacity
+        else:
+            scenario = _reduce_load(scenario, reports[-1].settings.scale / scale)
+            scale = reports[-1].settings.scale
+        rate = min(scenario.get_peak_flood_rate(), rate_share * max_rate)
+        scenario.set_peak_flood_rate(float(f"{rate:.2g}"))
+        reports += _run_stage(name, scenario, scale, output_directory)
+        if reports[-1].verdict != "passed":
+            break
+        max_rate = reports[-1].settings.scenario.get_peak_flood_rate()
+    print("\n== Verdict\n")
+    for report in reports:
+        print(f"{report.settings.name:<13}{report.verdict:<9}{_describe_load(report.settings.scenario)}")
+    return EXIT_CODES[reports[-1].verdict]
 
 
 def main() -> int:

@@ -211,7 +211,7 @@ class LocalFleet:
     ) -> Node:
         fleet, settings = self._scenario.fleet, self._record.settings
         options: dict[str, object] = {"service": fleet.service_endpoints}
-        if self._scenario.has_peers() and is_linux and placement.role == "server":
+        if self._scenario.has_peers() and (is_linux or is_dpdk):
             options["peer"] = [*map(get_peer_address, range(fleet.servers))]
         if placement.role == "filter":
             options |= {

@@ -56,6 +56,7 @@ class MachineRun:
         self._shared_keyrings = shared_keyrings
         self._supervisor = Supervisor(self._directory, self._record_crash)
         self._clock = RunClock(start_time or math.ceil(time.time()), self._scenario.start_unix_time_s)
+        self._stage_start_s, self._stage_times = time.monotonic(), list[str]()
 
     def run(self) -> MachineRecord:
         raise_file_limit()
@@ -86,6 +87,12 @@ class MachineRun:
         finally:
             await self._supervisor.kill_all()
             resources.close()
+            self._end_stage("cleanup")
+            print(f"Seconds: {', '.join(self._stage_times)}", flush=True)
+
+    def _end_stage(self, name: str) -> None:
+        self._stage_times.append(f"{name} {time.monotonic() - self._stage_start_s:.1f}")
+        self._stage_start_s = time.monotonic()
 
     async def _run_scenario(self, master: MasterKeyring, resources: contextlib.ExitStack) -> None:
         record, supervisor, clock = self._record, self._supervisor, self._clock
@@ -104,7 +111,9 @@ class MachineRun:
         pinner = CorePinner(self._machine, self._scenario)
         timeline = Timeline(record, supervisor, clock, master, fleet, traffic, pinner)
         await timeline.apply_initial_membership()
+        self._end_stage("start-up")
         await traffic.open_sessions()
+        self._end_stage("opening the sessions")
         pinner.assign_cores(supervisor.processes)
         separate_hosts(fleet.linux_nodes, supervisor.processes, dpdk_cpus)
         spares = {node.index: node for node in fleet.list_spare_filters()}
@@ -131,6 +140,7 @@ class MachineRun:
             phase_task.cancel()
             announcements_task.cancel()
         await monitor.take_samples()
+        self._end_stage("the load and the final requests")
 
     def _fix_start_time(self, fleet: LocalFleet) -> None:
         if self._start_time is None:
