@@ -46,8 +46,9 @@ No packet can reveal it, because the ACK is accepted either way.
 | The same, with a pause after each deletion to see whether conntrack ends | Not built. A ban tool's deletions would keep the host in that pause. |
 | **Tracked if a rule uses `ct state` or `ct mark`** | Chosen. Such a rule keeps conntrack on anyway, and without one, an untracked ACK meets the same rules as an established one. It is the only thing that the server still reads from rules, in 20 lines. |
 
-iptables-legacy cannot be read, so its `filter` table counts as such a rule. That keeps a part of N11: conntrack stays on after the last legacy rule while that table and a NAT table exist.
-The alternative was to halve those hosts' limits.
+At first iptables-legacy's `filter` table counted as such a rule, which kept conntrack on after its last rule (N11). I had believed that it cannot be read. But its `getsockopt` needs only
+CAP_NET_ADMIN, and creates no table if the program has seen the table's hook. The process now searches the rules for the extensions' names at each check, in at most 1% of its time. So a
+first such rule takes effect up to 0.5 s late, and until then a limit may count a connection twice.
 
 ## Wrong guesses
 

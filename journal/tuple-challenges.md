@@ -85,4 +85,5 @@ Two guests ran it side by side on three cores, once each: the three clients wait
 
 With direct return, replies that are routed by a mark and a dead default route, neither path reached the client (S31). Every third unanswered round now leaves by the interface of the old
 socket's cached route, with that socket's mark, and `bpf_redirect_neigh` looks up the gateway. `bpf_fib_lookup` would need no cached route, but fails unless the host forwards.
-The cached route may be stale, so it replaces neither path. It lacks a mark that netfilter sets, and that case remains.
+The cached route may be stale, so it replaces neither path. It lacks a mark that netfilter sets, so the egress program also records the interface and the mark of each marked reply, in a direct-mapped table
+of 65,536 entries. An unmarked, unbound socket uses that entry. The conntrack entry's mark would have been cheaper, but it need not be the packet's, and it names no interface.

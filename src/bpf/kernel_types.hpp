@@ -77,7 +77,9 @@ struct bpf_nf_ctx {
 };
 
 // Sockets.
-struct hlist_node {};
+struct hlist_node {
+  hlist_node** pprev;
+};
 struct tcp_md5sig_info {};
 struct tcp_ao_info {};
 struct xfrm_policy {};
@@ -114,12 +116,16 @@ struct inet_connection_sock {
 struct request_sock {
   uint16_t mss;
   uint8_t num_timeout : 7;
+  struct {
+    hlist_node entry;
+  } rsk_timer;
 };
 struct inet_request_sock {
   uint32_t ir_mark;
 };
 struct tcp_request_sock {
-  uint32_t snt_isn, rcv_isn, rcv_nxt;
+  uint32_t snt_isn, rcv_isn, rcv_nxt, last_oow_ack_time;
+  bool tfo_listener;
 };
 struct tcp_sock {
   inet_connection_sock inet_conn;

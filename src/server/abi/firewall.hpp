@@ -43,6 +43,8 @@ struct FirewallState {
   uint32_t judged_generation;      // of the last one on which every self-test has a final result
   int32_t observer_priorities[2];  // in INPUT
   bool has_state_rules[2];         // of nftables, which use a packet's state or mark in conntrack
+  bool has_legacy_filter[2];    // the program has met that table of iptables-legacy since the process read it
+  bool is_legacy_stateless[2];  // none of its rules uses them
   bool is_requested[2][kPrerequisiteCount];
   // By service index: the method that has worked after the rules had refused the other one, or kPlain.
   OpeningMethod preferred_methods[kMaxServices];

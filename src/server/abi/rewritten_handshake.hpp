@@ -20,7 +20,7 @@ struct RewrittenHandshake {
   // Of an entry without a half-open socket. After that its cookie must validate like any other.
   static constexpr uint32_t kLifetimeMs = 30'000;
 
-  alignas(8) uint8_t header[kMaxHeaderSize];  // the cookie's, for the first SYN's slot; padded with zeros
+  alignas(8) uint8_t header[kMaxHeaderSize];  // the cookie's, for the first SYN's slot; padded with NOPs
   Handshake handshake;                        // exact, whereas the cookie rounds
   uint32_t linux_sequence;
   uint32_t timestamp;  // the cookie's TSval
@@ -33,6 +33,7 @@ struct RewrittenHandshake {
   uint8_t min_header_size;
   uint8_t max_header_size;
   RewriteState state;
+  bool is_in_rotation;          // so another node may issue with the other key
   bool has_invalid_completion;  // conntrack has met it, so it has bypassed the steering program
 
   // The numbers of the completion.

@@ -1,10 +1,9 @@
 // Records the interfaces on which the services' handshakes arrive. Linux runs the program only when it looks
 // for a listener, so established connections cost nothing.
-#include "packet/parse.hpp"
 #include "server/abi/observers.hpp"
 #include "server/abi/self_test_flow.hpp"
 #include "server/bpf/observers/lookups.hpp"
-#include "server/bpf/observers/netfilter.hpp"
+#include "server/bpf/packet/headers.hpp"
 
 namespace syntick::server {
 
@@ -15,18 +14,11 @@ SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, AckSample, 1> late
 // On another interface that has had a handshake. A lookup shows no TCP header, so this saves it first.
 SYNTICK_BPF_SECTION("tc") int syntick_ack(__sk_buff* packet) {
   constexpr int kNextProgram = -1;  // TCX_NEXT
-  constexpr uint32_t kAcknowledgementOffset = 8;
-  uint32_t offset = 0;
-  const auto load_bytes = [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {
-    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, offset, output, size, BPF_HDR_START_NET);
-  };
   AckSample* sample = bpf::find_value(latest_ack, 0);
   Headers headers;
-  if (sample == nullptr || !load_headers(load_bytes, headers) || !headers.is_tcp) return kNextProgram;
-  offset = (headers.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kAcknowledgementOffset;
-  alignas(4) uint8_t fields[6];  // up to the flags
-  const bool is_ack = load_bytes(fields, sizeof(fields)) == 0 && (fields[5] & (kSyn | kAck | kRst)) == kAck;
-  *sample = is_ack ? AckSample{headers.flow, headers.sequence, load_be32(fields)} : AckSample{};
+  if (sample == nullptr || !load_packet_headers(packet, headers) || !headers.is_tcp()) return kNextProgram;
+  const bool is_ack = (headers.flags & (kSyn | kAck | kRst)) == kAck;
+  *sample = is_ack ? AckSample{headers.flow, headers.sequence, headers.acknowledgement} : AckSample{};
   return kNextProgram;
 }
 

@@ -59,7 +59,7 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_tracked(bpf_nf_ctx* context) {
   // A rule may drop an invalid completion from an unlisted interface, so that Linux sends no RST for it.
   Headers headers;
   if (SYNTICK_READ_KERNEL(packet->_nfct) != 0 || SYNTICK_READ_KERNEL(packet->sk) != nullptr ||
-      !load_netfilter_headers(packet, headers, UINT32_MAX) || !headers.is_tcp ||
+      !load_netfilter_headers(packet, headers, UINT32_MAX) || !headers.is_tcp() ||
       (headers.flags & (kSyn | kAck | kRst)) != kAck) [[likely]] {
     return kNetfilterAccept;
   }

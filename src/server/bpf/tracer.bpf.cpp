@@ -34,13 +34,14 @@ SYNTICK_INLINE void record_abort(sk_buff* packet) {
   if (socket == nullptr || SYNTICK_READ_KERNEL(socket->__sk_common.skc_state) != BPF_TCP_CLOSE ||
       SYNTICK_READ_KERNEL(socket->sk_type) != kStreamType) [[likely]]
     return;
-  if (Headers headers; load_netfilter_headers(packet, headers) && headers.is_tcp)
+  if (Headers headers; load_netfilter_headers(packet, headers) && headers.is_tcp())
     store_abort(headers.flow.get_reverse(), SYNTICK_CAST_KERNEL(tcp_sock, socket));
 }
 
 // The sequence number is random, so neither a forged segment nor a delayed one matches.
 SYNTICK_INLINE bool is_traced_segment(const TracerState& state, const Headers& headers) {
-  return headers.is_tcp && headers.sequence == state.sequence && headers.flow.source == state.source.address;
+  return headers.is_tcp() && headers.sequence == state.sequence &&
+         headers.flow.source == state.source.address;
 }
 
 // A SYN that was in a queue until after its timeout. The application's listener would answer it.
@@ -106,7 +107,7 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_output(bpf_nf_ctx* context) {
   if (state == nullptr || has_other_peer(*state, packet) || !load_netfilter_headers(packet, headers))
     return kNetfilterAccept;
   const Flow flow = headers.flow.get_reverse();
-  if (!headers.is_tcp)
+  if (!headers.is_tcp())
     return flow.source == get_self_test_address(flow.is_ipv4()) ? kNetfilterDrop : kNetfilterAccept;
   if (SYNTICK_READ_KERNEL(packet->sk) == nullptr) judge_reply(headers);
   if (!is_own_flow(*state, flow) &&
@@ -136,10 +137,7 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_lookup(bpf_sk_lookup* lookup) {
 SYNTICK_BPF_SECTION("socket") int syntick_listen(__sk_buff* packet) {
   TracerState* state = bpf::find_value(tracer_state, 0);
   Headers headers;
-  const auto load_bytes = [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {
-    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, 0, output, size, BPF_HDR_START_NET);
-  };
-  if (state == nullptr || !load_headers(load_bytes, headers) || !is_traced_segment(*state, headers) ||
+  if (state == nullptr || !load_packet_headers(packet, headers) || !is_traced_segment(*state, headers) ||
       is_in_other_namespace(packet))
     return 0;
   const uint32_t size = bpf::make_opaque<uint32_t>(state->trace.listener.is_last) != 0 ? 0 : packet->len;

@@ -8,10 +8,17 @@
 #include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
+#include <cstring>
+#include <string>
 #include <system_error>
+
+#include "base/file_descriptor.hpp"
 
 namespace syntick::server {
 namespace {
+
+// The extensions of iptables that use a packet's state or mark in conntrack.
+constexpr std::string_view kStateExtensions[] = {"conntrack", "state", "CONNMARK"};
 
 bool is_state_match(const nlattr* expression) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
@@ -23,7 +30,7 @@ bool is_state_match(const nlattr* expression) {
   }
   if (name != "match" && name != "target") return false;
   name = mnl_attr_get_str(data[name == "match" ? uint16_t{NFTA_MATCH_NAME} : uint16_t{NFTA_TARGET_NAME}]);
-  return name == "conntrack" || name == "state" || name == "CONNMARK";
+  return std::ranges::count(kStateExtensions, name) != 0;
 }
 
 }  // namespace
@@ -61,6 +68,26 @@ std::array<bool, 2> find_state_rules() {
     has_rules[false] |= family != NFPROTO_IPV4;
   });
   return has_rules;
+}
+
+// The kernel's headers for these two requests do not compile as C++.
+bool has_legacy_state_rules(bool is_ipv4) {
+  constexpr int kGetInfo = 64, kGetEntries = 65;
+  constexpr size_t kNameSize = 32, kInfoSize = 84, kEntriesOffset = 40;
+  const FileDescriptor descriptor(socket(is_ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::string buffer = "filter";
+  const auto send_request = [&](int option, socklen_t size) {
+    buffer.resize(size);
+    return getsockopt(descriptor.get(), is_ipv4 ? SOL_IP : SOL_IPV6, option, buffer.data(), &size) == 0;
+  };
+  if (!send_request(kGetInfo, kInfoSize)) return true;
+  uint32_t rules_size = 0;  // the last member of the first reply, and the second of the next request
+  std::memcpy(&rules_size, &buffer[kInfoSize - sizeof(rules_size)], sizeof(rules_size));
+  std::memcpy(&buffer[kNameSize], &rules_size, sizeof(rules_size));
+  return !send_request(kGetEntries, kEntriesOffset + rules_size) ||
+         std::ranges::any_of(kStateExtensions, [&](std::string_view name) {
+           return buffer.find(std::string(name) + '\0') != std::string::npos;
+         });
 }
 
 }  // namespace syntick::server

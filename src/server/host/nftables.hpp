@@ -1,4 +1,4 @@
-// Queries nftables.
+// Queries nftables and iptables-legacy.
 #pragma once
 
 #include <array>
@@ -16,6 +16,8 @@ uint32_t read_ruleset_generation();
 
 // By is_ipv4: whether a rule uses `ct state` or `ct mark`, also through iptables-nft.
 std::array<bool, 2> find_state_rules();
+// The same for the `filter` table of iptables-legacy, which this creates. True if it cannot be read.
+bool has_legacy_state_rules(bool is_ipv4);
 
 inline bool is_own_table(std::string_view name) { return name.starts_with("syntick_"); }
 

@@ -56,11 +56,26 @@ void NetfilterSetup::follow_rule_changes() {
   has_unread_rules_ = false;
 }
 
+// iptables-legacy announces no change. A large table is slow to read, and may take 1% of the time.
+void NetfilterSetup::read_legacy_rules() {
+  if (get_boot_time_ms() < next_legacy_read_ms_) return;
+  const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+  for (const bool is_ipv4 : {true, false}) {
+    if (!std::atomic_ref(state_->has_legacy_filter[is_ipv4]).exchange(false)) continue;
+    const bool is_stateless = !has_legacy_state_rules(is_ipv4);
+    if (!std::atomic_ref(state_->is_legacy_stateless[is_ipv4]).exchange(is_stateless) && is_stateless)
+      note_deletion();
+  }
+  const int64_t cpu_time_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns;
+  next_legacy_read_ms_ = get_boot_time_ms() + 100 * cpu_time_ns / kNanosecondsPerMillisecond;
+}
+
 void NetfilterSetup::begin_check() {
   generation_ = read_ruleset_generation();
   observer_.restore_sockets();
   grant_requests();
   follow_rule_changes();
+  read_legacy_rules();
   const int64_t now_ms = get_boot_time_ms();
   for (const bool is_ipv4 : {true, false}) {
     for (const Prerequisite table : kOpeningTables) {

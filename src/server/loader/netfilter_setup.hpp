@@ -28,6 +28,7 @@ class NetfilterSetup {
  private:
   bool grant_requests();
   void follow_rule_changes();
+  void read_legacy_rules();
   void note_deletion();
 
   SharedState& shared_state_;
@@ -38,6 +39,7 @@ class NetfilterSetup {
   uint32_t generation_;
   int64_t start_ms_;
   int64_t deletion_ms_ = INT32_MIN;
+  int64_t next_legacy_read_ms_ = 0;
   bool has_unread_rules_ = true;
   std::bitset<kMaxServices> is_retest_due_;  // of the method that the rules have refused
 };

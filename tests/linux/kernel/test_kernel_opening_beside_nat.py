@@ -1,5 +1,6 @@
 """Beside NAT, a cookie's ACK is untracked or has a temporary entry. Its connection keeps the SYN's entry."""
 
+import itertools
 import signal
 import socket
 import time
@@ -287,15 +288,20 @@ def test_conntrack_ends_with_the_last_rule_that_needs_a_tracked_ack(testbed, rul
         wait_until(lambda: list_tracked_families(testbed) == set())
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="N11: legacy rules are unreadable")
 def test_conntrack_ends_with_the_last_rule_beside_a_legacy_filter_table(testbed):
-    for rule in (NAT_RULE, "-A INPUT -m conntrack --ctstate INVALID -j DROP"):
-        run_iptables(testbed, "iptables-legacy", rule)
+    def change_rules(*rules):
+        for program, rule in itertools.product(("iptables-legacy", "ip6tables-legacy"), rules):
+            run_iptables(testbed, program, rule)
+
+    rules = (NAT_RULE, "-A INPUT -m conntrack --ctstate INVALID -j DROP")
+    change_rules(*rules)
     with run_service(testbed):
-        for table in ("nat", "filter"):
-            run_iptables(testbed, "iptables-legacy", f"-t {table} -F")
-        time.sleep(6)  # the server deletes a needless table after 5 s
-        check_promise(not list_tracked_families(testbed), "`syntick_opening` keeps conntrack on")
+        assert list_own_tables(testbed) >= ZONE_TABLES
+        change_rules("-t nat -F", "-t filter -F")
+        wait_until(lambda: not list_tracked_families(testbed), "conntrack to end")
+        change_rules(*rules)
+        wait_until(lambda: list_own_tables(testbed) >= ZONE_TABLES, "the tracked method")
+        assert all(serve_clients(testbed))
 
 
 def test_flushed_table_returns_at_once_beside_a_legacy_rule(testbed):

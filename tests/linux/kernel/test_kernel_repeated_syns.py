@@ -11,11 +11,12 @@ import pytest
 
 from harness.admin import parse_endpoint
 from harness.clock import FakeClock
-from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
+from support.admission_suite import GREETING
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import SAVE_SYN
-from support.packet_relay import DROP
+from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
-from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
+from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE, get_network_statistics
 from support.slots import get_remaining_slot_s, make_long_slot_options
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -263,6 +264,63 @@ def test_unannounced_insertion(relayed_testbed, options):
     relayed_testbed.start_filter()
     with check_repeated_syns(relayed_testbed):
         relayed_testbed.insert_filter()
+
+
+def start_disagreeing_nodes(testbed, cause, behavior):
+    """The filter is outside the path, and gives a SYN another number than the server does."""
+    filter_keyring_path = None
+    if cause == "missed_activation":
+        run_syntick("keys", "stage", "--keyring", testbed.keyring_path, "--no-inventory")
+        filter_keyring_path = shutil.copy(testbed.keyring_path, testbed.keyring_path.with_name("filter.toml"))
+        for step in ("activate", "retire"):
+            run_syntick("keys", step, "--keyring", testbed.keyring_path, "--no-inventory")
+    testbed.start_application(behavior, options=[SAVE_SYN] * (cause == "saved_syn"))
+    testbed.start_syntick()
+    testbed.start_filter(filter_keyring_path)
+
+
+@pytest.mark.parametrize("cause", [pytest.param("saved_syn", marks=pytest.mark.guest), "missed_activation"])
+@pytest.mark.parametrize("mode", ["auto"])
+def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_testbed, cause):
+    """If the server's timer repeated its number, the client could adopt that, and its NAT the filter's."""
+    def record_segment(segment):
+        port = segment.client_port
+        if not segment.is_syn:
+            return 0
+        if segment.is_to_server:
+            return 0 if port not in sequences or has_timer_run else DROP
+        sequences.setdefault(port, []).append(segment.sequence)
+        return 0 if has_timer_run else DROP
+
+    testbed, sequences, has_timer_run = relayed_testbed, {}, False
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 1)
+    start_disagreeing_nodes(testbed, cause, "echo")
+    testbed.relay.rule = record_segment
+    clients = {testbed.create_client(service, timeout_s=0): service for service in SERVICES * 2}
+    for client, service in clients.items():
+        client.connect_ex(parse_endpoint(service))
+    wait_until(lambda: len(sequences) == len(clients), "each first SYN-ACK")
+    testbed.insert_filter()
+    wait_until(lambda: get_network_statistics(testbed.server)["TcpExtTCPSynRetrans"] >= len(clients),
+               "the timer of each half-open socket")
+    has_timer_run = True
+    for client in clients:
+        client.settimeout(TIMEOUT_S)
+        check_echo(client)
+    for lost, *later in sequences.values():
+        assert len(set(later)) == 1 and lost not in later
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("cause", ["saved_syn", "missed_activation"])
+@pytest.mark.parametrize("mode", ["auto"])
+def test_client_that_loses_its_last_ack_is_greeted_although_nodes_may_disagree(relayed_testbed, cause):
+    testbed = relayed_testbed
+    start_disagreeing_nodes(testbed, cause, "greeting")
+    testbed.relay.rule = rule = drop_first_match(lambda segment: segment.is_to_server and segment.is_bare_ack)
+    for client in [testbed.connect(service) for service in SERVICES]:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+    assert len(rule.dropped_ports) == len(SERVICES)
 
 
 @pytest.mark.slow

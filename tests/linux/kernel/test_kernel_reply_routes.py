@@ -107,8 +107,7 @@ def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routin
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("routing, has_direct_return, family_index", [
     ("socket_mark", False, 0), ("socket_mark", True, 0), ("socket_mark", True, 1),
-    pytest.param("connection_mark", True, 0, marks=pytest.mark.xfail(
-        strict=True, raises=TimeoutError, reason="S31: no path of a challenge reaches the client"))])
+    ("connection_mark", True, 0), ("connection_mark", True, 1)])
 def test_abandoned_connection_is_replaced_if_marked_replies_take_another_link(
         testbed, routing, has_direct_return, family_index):
     add_veth(testbed.server, "eth2", testbed.gateway, "eth2")
@@ -123,8 +122,7 @@ def test_abandoned_connection_is_replaced_if_marked_replies_take_another_link(
     client = testbed.connect(service, FIRST_CLIENT_PORT)
     check_echo(client)
     close_silently(client)
-    timeout_s = 5 if routing == "connection_mark" else TIMEOUT_S
-    testbed.request_echo(service, FIRST_CLIENT_PORT, timeout_s=timeout_s)
+    testbed.request_echo(service, FIRST_CLIENT_PORT)
 
 
 @pytest.mark.slow

@@ -29,6 +29,7 @@ from test_kernel_repeated_syns import key_options, keyring_path  # noqa: F401
 
 pytestmark = pytest.mark.root
 
+FAST_OPEN_KIND = 34
 SHORT_LEASE_S = 6
 SHORT_LEASE_OPTIONS = ("--validity-s", SHORT_LEASE_S, "--max-clock-skew-s", 1)
 FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT),
@@ -78,21 +79,52 @@ def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel,
             connection.expect_echo(b"request")
 
 
-@pytest.mark.parametrize("feature", ["long_deferred_accept", "saved_syn", "fast_open", "small_mss"])
+@pytest.mark.parametrize("feature", ["long_deferred_accept", "saved_syn", "small_mss"])
 def test_linux_keeps_its_number_where_it_needs_it(host, connectors, nodes, connect_tunnel, feature):
-    """Also in a retransmission, which has no option for Fast Open."""
-    host.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
+    """Also in a retransmission."""
     name, value = {"long_deferred_accept": (socket.TCP_DEFER_ACCEPT, 64), "saved_syn": SAVE_SYN[1:],
-                   "fast_open": (socket.TCP_FASTOPEN, 10), "small_mss": (socket.TCP_MAXSEG, 500)}[feature]
+                   "small_mss": (socket.TCP_MAXSEG, 500)}[feature]
     host.start_application(options=[(socket.IPPROTO_TCP, name, value)])
     host.start_server()
     tunnel = connect_tunnel(nodes.start_filter())
     for connector in connectors:
-        syn = connector.make_syn(options=[*WINDOWS_SYN_OPTIONS, (34, b""), ("NOP", None), ("NOP", None)])
+        syn = connector.make_syn(options=WINDOWS_SYN_OPTIONS)
         connection = connector.request_cookie(syn)
         assert connection.syn_ack[TCP].seq != tunnel.exchange_packet(syn)[TCP].seq
         assert connection.receive_segment()[TCP].seq == connection.syn_ack[TCP].seq
         connection.expect_echo(b"request")
+
+
+@pytest.mark.guest
+def test_request_for_fast_open_gets_the_filters_number(host, connectors, nodes, connect_tunnel):
+    """Also in a retransmission, which lacks the option. Its cookie then works, with Linux's own number."""
+    def make_syn(options, cookie):
+        return connector.make_syn(options=[*options, ("NOP", None), ("NOP", None), (FAST_OPEN_KIND, cookie)])
+
+    host.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
+    host.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 10)])
+    host.start_server()
+    tunnel = connect_tunnel(nodes.start_filter())
+    for connector in connectors:
+        for options in (LINUX_SYN_OPTIONS, WINDOWS_SYN_OPTIONS, (("MSS", 1300), ("WScale", 1))):
+            syn = make_syn(options, b"")
+            expected, connection = tunnel.exchange_packet(syn), connector.request_cookie(syn)
+            actual = connection.syn_ack
+            assert actual[TCP].seq == expected[TCP].seq
+            for name in ("MSS", "WScale", "Timestamp"):
+                assert get_option(actual, name) == get_option(expected, name), name
+            checksum = actual[TCP].chksum
+            del actual[TCP].chksum
+            assert type(actual)(bytes(actual))[TCP].chksum == checksum
+            if options is WINDOWS_SYN_OPTIONS:
+                assert connection.receive_segment()[TCP].seq == expected[TCP].seq
+            connection.expect_echo(b"request")
+        syn = make_syn(WINDOWS_SYN_OPTIONS, struct.pack("!II", *get_option(actual, "TFO")))
+        connection = connector.request_cookie(syn)
+        assert connection.syn_ack[TCP].seq != tunnel.exchange_packet(syn)[TCP].seq
+        assert connection.receive_segment()[TCP].seq == connection.syn_ack[TCP].seq
+        connection.expect_echo(b"request")
+    assert get_network_statistics(host.server)["TcpExtTCPFastOpenPassive"] == len(connectors)
 
 
 @pytest.mark.parametrize("firewall", [pytest.param("none", marks=pytest.mark.guest), "stateful", "nat"])

@@ -91,7 +91,7 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
   const bool is_open = tuple.state == TupleState::kOpen && full_socket != nullptr;
   if (is_open) {
     scratch.old_connection = describe_connection(full_socket);
-    scratch.old_route = get_cached_route(full_socket);
+    scratch.old_route = get_cached_route(full_socket, scratch.segment.flow);
     if (const Verdict verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
   }
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,

@@ -5,6 +5,7 @@
 #include "server/bpf/completion/upcalls.hpp"
 #include "server/bpf/firewall/tracking.hpp"
 #include "server/bpf/packet/backlog.hpp"
+#include "server/bpf/packet/marked_routes.hpp"
 
 namespace syntick::server {
 
@@ -27,9 +28,13 @@ SYNTICK_INLINE OldConnection describe_connection(const tcp_sock* socket) {
           SYNTICK_READ_KERNEL(socket->write_seq) + 2 * max_window};
 }
 
-// Of the socket's last segment. Netfilter may have routed that again.
-SYNTICK_INLINE SocketRoute get_cached_route(const tcp_sock* connection) {
+// Of the last segment of `connection`, whose client has `flow`.
+SYNTICK_INLINE SocketRoute get_cached_route(const tcp_sock* connection, const Flow& flow) {
   const auto* socket = reinterpret_cast<const sock*>(connection);
+  const SocketRoute* marked = find_marked_route(flow);
+  if (marked != nullptr && marked->mark != 0 && SYNTICK_READ_KERNEL(socket->sk_mark) == 0 &&
+      SYNTICK_READ_KERNEL(socket->__sk_common.skc_bound_dev_if) == 0)
+    return *marked;
   const dst_entry* route = SYNTICK_READ_KERNEL(socket->sk_dst_cache);
   const net_device* device = SYNTICK_READ_KERNEL(route->dev);  // a read through null gives 0
   return {static_cast<uint32_t>(SYNTICK_READ_KERNEL(device->ifindex)), SYNTICK_READ_KERNEL(socket->sk_mark)};

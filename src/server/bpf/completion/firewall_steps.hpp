@@ -90,9 +90,14 @@ SYNTICK_BPF_FUNCTION int shorten_opening_entry(__sk_buff* packet) {
   return apply_in_zone(packet, kOpeningZone, kShortenEntry);
 }
 
-// The process cannot read the rules of iptables-legacy.
-SYNTICK_BPF_FUNCTION int has_legacy_filter(__sk_buff* packet) {
-  return has_module_hook(get_ip_hooks<kInput>(packet), 0);
+// The process reads the `filter` table of iptables-legacy only on request, because that would create it.
+SYNTICK_BPF_FUNCTION int has_state_rules(__sk_buff* packet) {
+  FirewallState* firewall = find_value(firewall_state, 0);
+  if (firewall == nullptr) return false;
+  const bool has_legacy_filter = has_module_hook(get_ip_hooks<kInput>(packet), 0);
+  const uint64_t is_ipv4 = make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1;
+  if (has_legacy_filter && !firewall->has_legacy_filter[is_ipv4]) firewall->has_legacy_filter[is_ipv4] = true;
+  return firewall->has_state_rules[is_ipv4] || (has_legacy_filter && !firewall->is_legacy_stateless[is_ipv4]);
 }
 
 SYNTICK_INLINE OpeningMethod get_refused_method(uint32_t flags) {
@@ -120,8 +125,7 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   seen.refused_method = scratch->is_self_test ? firewall->refused_test_method : get_refused_method(flags);
   const bool needs_editing = (tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0;
   // An untracked ACK would miss `ct state established accept`, and a later limit would count it.
-  seen.needs_entry = needs_editing || has_legacy_filter(packet) ||
-                     firewall->has_state_rules[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
+  seen.needs_entry = needs_editing || has_state_rules(packet);
   seen.can_reverse_entry = kCanEditEntries || !needs_editing;
   return 0;
 }

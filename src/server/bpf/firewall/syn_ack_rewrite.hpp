@@ -16,14 +16,25 @@ SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
          SYNTICK_READ_BIT_FIELD(listener, save_syn) != 0;
 }
 
+// True if the packet's last `tail_size` bytes are Fast Open's option, which only concerns later connections.
+SYNTICK_INLINE bool ends_with_fast_open(__sk_buff* packet, uint32_t tail_size) {
+  constexpr uint8_t kFastOpenKind = 34;
+  uint8_t option[2]{};
+  call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - tail_size, option, sizeof(option));
+  return option[0] == kFastOpenKind && tail_size - option[1] < 4;
+}
+
 // For the first SYN-ACK of the half-open `socket`, whose TCP header is `header`. Completes `entry` with what
 // the rules and the listener have made of the SYN. False if the handshake must keep Linux's number.
-SYNTICK_INLINE bool adopt_half_open_socket(bpf_sock* socket, const uint8_t* header, uint32_t header_size,
-                                           bool is_ipv4, RewrittenHandshake& entry) {
+SYNTICK_INLINE bool adopt_half_open_socket(__sk_buff* packet, bpf_sock* socket, const uint8_t* header,
+                                           uint32_t header_size, bool is_ipv4, RewrittenHandshake& entry) {
   constexpr uint16_t kAccurateEcnFlags = 0x100 | kCwr;
   const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, request_sock*>(socket);
   const int64_t now_ms = read_boot_time_ms();
-  if (request == nullptr || header_size < entry.min_header_size || header_size > entry.max_header_size ||
+  if (request == nullptr || header_size < entry.min_header_size ||
+      (header_size > entry.max_header_size &&
+       !ends_with_fast_open(packet, header_size - entry.max_header_size)) ||
+      SYNTICK_READ_KERNEL(reinterpret_cast<const tcp_request_sock*>(request)->tfo_listener) ||
       (load_be16(header + 12) & kAccurateEcnFlags) != 0 ||
       now_ms - entry.time_ms > RewrittenHandshake::kLifetimeMs) {
     return false;
@@ -73,13 +84,14 @@ SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flo
   const uint32_t header_size = original[12] >> 4 << 2;
   if (entry->state == RewriteState::kPrepared &&
       (has_met_obstacle(client_flow) ||
-       !adopt_half_open_socket(socket, original, header_size, flow.is_ipv4(), *entry))) {
-    erase_rewritten_handshake(flow);  // a retransmission would lack the option of Fast Open
+       !adopt_half_open_socket(packet, socket, original, header_size, flow.is_ipv4(), *entry))) {
+    erase_rewritten_handshake(flow);  // a retransmission may lack the option that was the reason
     return 0;
   }
   // The egress program of an upper device may have rewritten it already.
-  const uint64_t size = bpf::clamp_size<kTcpHeaderSize + 4, kMaxSize>(header_size);
-  if (load_be32(original + 4) != entry->linux_sequence || size != header_size || !load_header(size)) return 0;
+  const uint64_t size =
+      bpf::clamp_size<kTcpHeaderSize + 4, kMaxSize>(get_min<uint32_t>(header_size, entry->max_header_size));
+  if (load_be32(original + 4) != entry->linux_sequence || !load_header(size)) return 0;
 
   alignas(8) uint8_t header[kMaxSize];
   __builtin_memcpy(header, entry->header, kMaxSize);
@@ -91,10 +103,38 @@ SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flo
     store_be16(header + kMssOffset,
                get_min(load_be16(header + kMssOffset), load_be16(original + kMssOffset)));
   const uint32_t difference = call_helper<BPF_FUNC_csum_diff>(original, size, header, size, 0);
-  const uint32_t offset = packet->len - size;
+  const uint32_t offset = packet->len - header_size;
   return call_helper<BPF_FUNC_skb_store_bytes>(packet, offset, header, size, uint64_t{0}) == 0 &&
          call_helper<BPF_FUNC_l4_csum_replace>(packet, offset + kTcpChecksumOffset, uint64_t{0},
                                                uint64_t{difference}, uint64_t{0}) == 0;
+}
+
+// For a SYN-ACK of a half-open socket. True for the first one that its timer repeats, if a filter would
+// answer the client's SYN with another number. The client repeats that at the same time, so the client and
+// its NAT would each adopt a different one (journal/bugs/two-numbers-after-lost-syn-ack.md).
+SYNTICK_BPF_FUNCTION int may_cross_repeated_syn(__sk_buff* packet, const bpf::Words<Flow>* flow) {
+  constexpr uint32_t kMaxAnswerJiffies = 2;
+  bpf_sock* socket = packet->sk;
+  if (socket == nullptr || flow == nullptr) return false;
+  const Flow& client_flow = bpf::get_value(flow);
+  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, request_sock*>(socket);
+  // A timer is unlinked while it runs.
+  if (request == nullptr || SYNTICK_READ_KERNEL(request->rsk_timer.entry.pprev) != nullptr) return false;
+  const auto* tcp_request = reinterpret_cast<const tcp_request_sock*>(request);
+  const uint32_t syn_jiffies =
+      SYNTICK_READ_KERNEL(tcp_request->last_oow_ack_time);  // of the last repeated SYN
+  const RewrittenHandshake* entry = find_value(rewritten_syns, client_flow);
+  if ((entry != nullptr && !entry->is_in_rotation) || SYNTICK_READ_KERNEL(tcp_request->tfo_listener) ||
+      SYNTICK_READ_BIT_FIELD(request, num_timeout) != 0 ||
+      call_helper<BPF_FUNC_jiffies64, uint32_t>() - syn_jiffies <= kMaxAnswerJiffies) {
+    return false;
+  }
+  const Context context;
+  if (!context) return false;
+  const ServiceSettings& services = context.get_service_settings();
+  const ServiceMatch match =
+      services.services.find_service(client_flow.destination, client_flow.destination_port);
+  return match.is_service && services.policies[match.index] >= Policy::kIssueUnderFlood;
 }
 
 // For Linux's RST or SYN-ACK with `sequence`. True, once, if it follows a completion that the steering

@@ -5,7 +5,7 @@
 
 #include "bpf/helpers.hpp"
 #include "bpf/kernel_types.hpp"
-#include "packet/parse.hpp"
+#include "server/bpf/packet/headers.hpp"
 
 extern "C" __attribute__((section(".ksyms"))) int bpf_dynptr_from_skb(__sk_buff* packet, uint64_t flags,
                                                                       bpf_dynptr* contents);
@@ -18,39 +18,6 @@ inline constexpr int kNetfilterDrop = 0;
 inline constexpr int kNetfilterAccept = 1;
 // Above an ICMPv6 error that quotes the self-test's SYN. Longer packets are not read.
 inline constexpr uint32_t kMaxPacketSize = 128;
-
-struct Headers {
-  Flow flow;
-  uint32_t sequence;
-  uint32_t acknowledgement;
-  uint16_t window;
-  uint8_t flags;
-  bool is_tcp;  // otherwise only the addresses are valid
-};
-
-// The self-test's packets have no IP options. `load_bytes(output, size)` copies from the IP header on.
-SYNTICK_INLINE bool load_headers(auto load_bytes, Headers& headers) {
-  constexpr uint32_t kTransportSize = 16;
-  alignas(8) uint8_t bytes[kIpv6HeaderSize + kTransportSize];
-  const auto parse_headers = [&](const Address& source, const Address& destination, uint8_t protocol,
-                                 const uint8_t* tcp) __attribute__((always_inline)) {
-    headers = {{source, destination, load_be16(tcp), load_be16(tcp + 2)},
-               load_be32(tcp + 4),
-               load_be32(tcp + 8),
-               load_be16(tcp + 14),
-               tcp[13],
-               protocol == kProtocolTcp};
-    return true;
-  };
-  if (load_bytes(bytes, kIpv4HeaderSize + kTransportSize) != 0) return false;
-  if (bytes[0] >> 4 == 4) {
-    return parse_headers(Address::load_ipv4(bytes + 12), Address::load_ipv4(bytes + 16), bytes[9],
-                         bytes + kIpv4HeaderSize);
-  }
-  return load_bytes(bytes, sizeof(bytes)) == 0 &&
-         parse_headers(Address::load_ipv6(bytes + 8), Address::load_ipv6(bytes + 24), bytes[6],
-                       bytes + kIpv6HeaderSize);
-}
 
 SYNTICK_INLINE bool load_netfilter_headers(sk_buff* packet, Headers& headers,
                                            uint32_t max_size = kMaxPacketSize) {

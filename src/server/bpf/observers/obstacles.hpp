@@ -49,12 +49,12 @@ SYNTICK_INLINE void judge_prerouting(sk_buff* packet) {
   if (entry != nullptr) {
     entry = SYNTICK_CAST_KERNEL(nf_conn, entry);
     headers.flow = get_original_flow(entry);
-    headers.is_tcp = SYNTICK_READ_KERNEL(entry->tuplehash[0].tuple.dst.protonum) == kProtocolTcp;
+    headers.protocol = SYNTICK_READ_KERNEL(entry->tuplehash[0].tuple.dst.protonum);
   } else if (!load_netfilter_headers(packet, headers)) {
     return;
   }
   ServiceObservations* observations = find_observations(*configuration, headers.flow);
-  if (!headers.is_tcp || observations == nullptr) return;
+  if (!headers.is_tcp() || observations == nullptr) return;
   observations->add_obstacles(headers.flow.source,
                               (is_proxied ? kTransparentProxy : 0) | (has_zone ? kConntrackZone : 0));
   if (is_translated && observations->translated_port != headers.flow.destination_port)

@@ -179,11 +179,16 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
     return 0;
   }
   set_public_flow(context);
-  write_cookie_reply();
+  const uint32_t header_size =
+      write_cookie_reply() - (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
   RewrittenHandshake& entry = *new_entry = {};
   __builtin_memcpy(entry.header,
                    scratch.output_bytes + (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize),
                    sizeof(entry.header));
+  SYNTICK_UNROLL
+  for (uint32_t offset = kSecondOptionOffset; offset < sizeof(entry.header); offset += 4) {
+    if (offset >= header_size) store_be32(entry.header + offset, 0x0101'0101);
+  }
   // A client that reuses its port and sequence number within the slot would be taken for a replay.
   if (with_completion_numbers(
           syn, entry, []() __attribute__((always_inline)) { return is_recorded_completion(kOpened); }))
@@ -206,6 +211,8 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
       .has_ecn = (entry.header[13] & kEce) != 0,
       .profile_index = 0,
       .live_key_index = kMaxLiveKeys};
+  const SlotKey* keys = scratch.epoch.keys.keys;
+  entry.is_in_rotation = keys[0].base_key_index != keys[1].base_key_index;
   entry.syn_window = syn.window;
   entry.time_ms = scratch.now_ms;
   // Without timestamps, SACK is the cookie's last option, and the host may decline it.

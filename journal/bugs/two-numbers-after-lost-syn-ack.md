@@ -1,0 +1,43 @@
+# A lost SYN-ACK across an insertion ended the session (F1, F2)
+
+- **Symptom:** a client behind a Linux NAT lost its first SYN-ACK, a filter was inserted, and the client connected and then hung or was reset. It takes a server and a filter
+  that give its SYN different numbers: the handshake keeps Linux's (F1), or one node has missed an activation (F2).
+- **Cause:** the client repeats its SYN after 1 s, and Linux its SYN-ACK. The two cross between the NAT and the client. The client adopts the server's number, and the NAT
+  the filter's, because that one directly follows the SYN. Earlier entries had looked only for ways to make the numbers equal. But in this case the second number is harmless
+  unless the first is repeated.
+- **Fix:** the egress program drops the first SYN-ACK of the timer if the nodes may disagree: the handshake has no cookie, or the keyring has two keys. Then exactly one node
+  answers each SYN, and the NAT and the client adopt the same answer. A request for a Fast Open cookie now gets the cookie's number, because Linux's option can stay behind the rewritten ones.
+- **Cost:** such a client that loses its last ACK gets a greeting after 3 s instead of 1 s. One that speaks first notices nothing.
+- **Tests:** `test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight`, `test_request_for_fast_open_gets_the_filters_number`.
+
+Served, of 100 kernel clients behind a masquerading router, with `TCP_SAVE_SYN` on the listener, on Linux 7.3 over IPv4, one run each:
+
+| Operation | Round trip to the NAT | SYN-ACKs lost behind the NAT | Before | After |
+|---|---|---|---|---|
+| Insertion | 20 ms | The first | 34 | 100 |
+| Insertion | 200 ms | The first | 19 | 100 |
+| Removal | 200 ms | The first | 100 | 100 |
+| Insertion | 200 ms | All for 1.5 s, or for 3.5 s | 100 | 100 |
+| Insertion | 200 ms | All for 2.5 s, so that the timer's second repeat is the first to arrive | 0 | 0 |
+| Insertion | 1.3 s | None | 0 | 0 |
+
+Two details of Linux matter. It discards a half-open socket whose SYN-ACK the device refuses, and tcx has no verdict for a stolen packet, so the drop is a redirect to interface 0.
+And only the socket's timer, which is unlinked while it runs, tells its SYN-ACK from the answer to a repeated SYN.
+
+## What stays open
+
+The last two rows, for both causes. These were argued, not built:
+
+| Option | Why not |
+|---|---|
+| Drop every repeat of the timer, always or once a filter's cookie has arrived | A client that has lost its last ACK and waits for a greeting would hang. That takes one loss, and the bug now takes several. |
+| Turn the repeat into a keepalive, which a client in SYN-SENT ignores | A NAT that has adopted the filter's number calls it invalid, and answers with an RST that fits the new connection. |
+| Put the cookie into the timer's repeats | A slow client then gets two numbers without any filter. |
+| Repair the NAT from the server | Conntrack adopts a number only directly after the client's SYN. |
+| Set Linux's number through a TIME_WAIT socket | It [works](../one-sequence-number.md#options), but each such SYN would wait for the process, and a FIN would have to pass the firewall first. |
+| Give those listeners the cookie, and drop their feature | The design keeps a saved SYN and Accurate ECN. `syn_cookies = "always"` does it on request. |
+| F2: a server issues with the key of the filter's last completion | It covers a removal after a completion in the same slot, but no insertion. A forged ACK that validates by chance could select a key that other servers lack. |
+| F2: `rotate` takes an activation back if a node has not confirmed it in time | That message may be missed too, and usually by the same cause: a slow or broken delivery. |
+
+No protocol closes F2 while a node may miss a delivery and go on issuing. A node that has missed a step behaves like one before that step, for any length of time. So if nodes that are
+one step apart always agreed, the number could never change.
