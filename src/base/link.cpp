@@ -26,7 +26,7 @@ Value read_attribute(const nlattr* attribute) {
 }
 
 Link parse_link(const nlmsghdr& message) {
-  const auto& header = *static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message));
+  const auto& header = get_header<ifinfomsg>(message);
   NetlinkAttributes attributes = parse_attributes(message, sizeof(header));
   NetlinkAttributes details = parse_nested_attributes(attributes[IFLA_LINKINFO]);
   NetlinkAttributes programs = parse_nested_attributes(attributes[IFLA_XDP]);
@@ -81,10 +81,8 @@ Link read_link(uint32_t index) {
   request.ifi_index = static_cast<int>(index);
   Link link;
   NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(
-          RTM_GETLINK, request, fmt::format("read the network interface with index {}", index),
-          [&](const nlmsghdr& message) { link = parse_link(message); },
-          [](nlmsghdr& message) { message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
+      .request_object(RTM_GETLINK, request, fmt::format("read the network interface with index {}", index),
+                      [&](const nlmsghdr& message) { link = parse_link(message); });
   return link;
 }
 

@@ -16,7 +16,7 @@ int store_attribute(const nlattr* attribute, void* attributes) {
 }
 
 int call_reply_handler(const nlmsghdr* message, void* handle_reply) {
-  (*static_cast<std::function<void(const nlmsghdr&)>*>(handle_reply))(*message);
+  if (const auto& handler = *static_cast<NetlinkSocket::ReplyHandler*>(handle_reply)) handler(*message);
   return MNL_CB_OK;
 }
 

@@ -22,7 +22,6 @@ class NetlinkSocket {
   void allow_concurrent_changes() { allows_concurrent_changes_ = true; }
 
   using ReplyHandler = std::function<void(const nlmsghdr&)>;
-  // May also replace the message's flags: with NLM_F_ACK instead of NLM_F_DUMP, it requests one object.
   using AttributeWriter = std::function<void(nlmsghdr&)>;
 
   // Sends a dump request of `type` with the fixed header `request`, and calls `handle_reply` for each reply.
@@ -31,6 +30,16 @@ class NetlinkSocket {
   void request_dump(uint16_t type, const Request& request, std::string_view operation,
                     ReplyHandler handle_reply, const AttributeWriter& add_attributes = {}) {
     request_dump(type, &request, sizeof(request), operation, std::move(handle_reply), add_attributes);
+  }
+
+  // The same for a request that reads or changes one object. `handle_reply` may be empty.
+  template <class Request>
+  void request_object(uint16_t type, const Request& request, std::string_view operation,
+                      ReplyHandler handle_reply, const AttributeWriter& add_attributes = {}) {
+    request_dump(type, request, operation, std::move(handle_reply), [&](nlmsghdr& message) {
+      message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
+      if (add_attributes) add_attributes(message);
+    });
   }
 
   // Empties the queue of notifications, without blocking. Returns false if there were none.
@@ -45,6 +54,12 @@ class NetlinkSocket {
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   bool allows_concurrent_changes_ = false;
 };
+
+// The fixed header that follows the message's own.
+template <class Header>
+const Header& get_header(const nlmsghdr& message) {
+  return *static_cast<const Header*>(mnl_nlmsg_get_payload(&message));
+}
 
 // By type. The pointers are into the message.
 using NetlinkAttributes = std::map<uint16_t, const nlattr*>;

@@ -12,11 +12,6 @@ namespace {
 constexpr int kNoRouteErrors[] = {ENETUNREACH,   EHOSTUNREACH, EACCES,   EINVAL,     EAGAIN,      ESRCH,
                                   EADDRNOTAVAIL, ENODEV,       ENETDOWN, EOPNOTSUPP, EAFNOSUPPORT};
 
-Address load_address(int family, const void* address) {
-  const auto* bytes = static_cast<const uint8_t*>(address);
-  return family == AF_INET ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
-}
-
 // `attributes` points to the `size` bytes of those of a route, or of one of its next hops.
 void add_path(uint8_t family, uint32_t interface_index, const void* attributes, size_t size, Route& route) {
   Route::Path path{interface_index, std::nullopt};
@@ -39,7 +34,7 @@ void add_path(uint8_t family, uint32_t interface_index, const void* attributes, 
 
 // `reply` is an RTM_NEWROUTE message.
 Route parse_route(const nlmsghdr& reply) {
-  const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+  const auto& header = get_header<rtmsg>(reply);
   Route route{header.rtm_type,
               {},
               header.rtm_dst_len,
@@ -69,10 +64,9 @@ Route request_route(NetlinkSocket& socket, const RouteQuery& query, uint32_t fla
   request.rtm_flags = flags;
   Route route{RTN_UNREACHABLE};
   try {
-    socket.request_dump(
+    socket.request_object(
         RTM_GETROUTE, request, "look up a route", [&](const nlmsghdr& reply) { route = parse_route(reply); },
         [&](nlmsghdr& message) {
-          message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
           mnl_attr_put(&message, RTA_DST, size, query.destination.words + 4 - size / 4);
           if (query.source) mnl_attr_put(&message, RTA_SRC, size, query.source->words + 4 - size / 4);
           mnl_attr_put_u8(&message, RTA_IP_PROTO, IPPROTO_TCP);
@@ -92,6 +86,11 @@ Route request_route(NetlinkSocket& socket, const RouteQuery& query, uint32_t fla
 }  // namespace
 
 uint8_t get_family(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
+
+Address load_address(int family, const void* address) {
+  const auto* bytes = static_cast<const uint8_t*>(address);
+  return family == AF_INET ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
+}
 
 Prefix load_prefix(int family, const void* address, uint32_t length) {
   constexpr Address kZeros{};

@@ -39,6 +39,7 @@ struct Route {
 };
 
 uint8_t get_family(const Address& address);
+Address load_address(int family, const void* address);
 // `length` is in bits of an address of `family`. A null `address` is all zeros.
 Prefix load_prefix(int family, const void* address, uint32_t length);
 Prefix load_prefix(int family, const nlattr* address, uint32_t length);

@@ -1,6 +1,8 @@
 // Turns errno into an exception, for the control plane.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -16,6 +18,11 @@ Result check_system_call(Result result, fmt::format_string<Arguments...> message
   const int error = errno;
   throw std::system_error(error, std::generic_category(),
                           fmt::format(message, std::forward<Arguments>(arguments)...));
+}
+
+void set_socket_option(int socket, int level, int name, const auto& value) {
+  check_system_call(setsockopt(socket, level, name, &value, sizeof(value)),
+                    "cannot set socket option {} at level {}", name, level);
 }
 
 }  // namespace syntick

@@ -31,6 +31,12 @@ std::map<std::string, FileDescriptor> open_program_maps(int program) {
   return maps;
 }
 
+FileDescriptor open_program_map(int program, const char* name, size_t value_size) {
+  FileDescriptor map = std::move(open_program_maps(program)[name]);
+  if (map.is_open() && get_object_info<bpf_map_info>(map.get()).value_size == value_size) return map;
+  return {};
+}
+
 uint64_t sum_per_cpu_counter(int map, uint32_t index) {
   std::vector<uint64_t> counts(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs"));
   check_bpf_result(bpf_map_lookup_elem(map, &index, counts.data()), "read a BPF counter");

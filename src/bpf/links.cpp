@@ -56,6 +56,15 @@ FileDescriptor link_to_netfilter(int program, bool is_ipv4, uint32_t hook, int32
       "netfilter");
 }
 
+int find_free_priority(const std::function<void(int offset)>& link_programs) {
+  for (int offset = 0;; ++offset) try {
+      link_programs(offset);
+      return offset;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::device_or_resource_busy || offset + 1 == kMaxPriorityCount) throw;
+    }
+}
+
 void declare_netfilter_programs(const BpfObject& object) {
   for (bpf_program* program = nullptr;
        (program = bpf_object__next_program(object.get_handle(), program)) != nullptr;) {

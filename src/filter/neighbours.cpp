@@ -19,7 +19,6 @@ void extend_neighbour_probing(uint32_t link_index) {
   constexpr std::pair<uint8_t, const char*> kTables[] = {{AF_INET, "arp_cache"}, {AF_INET6, "ndisc_cache"}};
   for (const auto& table : kTables) {
     const auto add_attributes = [&](nlmsghdr& message) {
-      message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
       mnl_attr_put_strz(&message, NDTA_NAME, table.second);
       nlattr* parameters = mnl_attr_nest_start(&message, NDTA_PARMS);
       mnl_attr_put_u32(&message, NDTPA_IFINDEX, link_index);
@@ -28,9 +27,8 @@ void extend_neighbour_probing(uint32_t link_index) {
     };
     try {
       NetlinkSocket(NETLINK_ROUTE)
-          .request_dump(
-              RTM_SETNEIGHTBL, ndtmsg{table.first, 0, 0}, "set mcast_resolicit", [](const nlmsghdr&) {},
-              add_attributes);
+          .request_object(RTM_SETNEIGHTBL, ndtmsg{table.first, 0, 0}, "set mcast_resolicit", {},
+                          add_attributes);
     } catch (const std::system_error& error) {
       // The link lacks that address family, or was just removed.
       if (error.code() != std::errc::no_such_file_or_directory) throw;

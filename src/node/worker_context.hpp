@@ -58,6 +58,8 @@ class alignas(64) WorkerContext {
     wait_for_input(std::span(&descriptor, 1), timeout_ns);
   }
 
+  void wait_for_timeout(int64_t timeout_ns) { wait_for_input(std::span<const int>(), timeout_ns); }
+
   // For the supervising thread.
   bool is_waiting() const { return is_waiting_.load(std::memory_order_acquire); }
   uint64_t get_iteration_count() const { return iteration_count_.get(); }

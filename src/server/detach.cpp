@@ -93,15 +93,10 @@ bool has_rewritten_handshake(int map, int64_t start_ms) {
 // Stock Linux would have served those clients, but resets them once `program` is gone.
 void wait_for_rewritten_handshakes(int program) {
   constexpr int64_t kTimeoutMs = 5000;
-  const auto maps = open_program_maps(program);
-  const auto map = maps.find(kRewriteMapName);
-  if (map == maps.end() ||
-      get_object_info<bpf_map_info>(map->second.get()).value_size != sizeof(RewrittenHandshake)) {
-    return;
-  }
+  const FileDescriptor map = open_program_map(program, kRewriteMapName, sizeof(RewrittenHandshake));
   const int64_t deadline_ms = get_boot_time_ms() + kTimeoutMs;
-  while (get_boot_time_ms() < deadline_ms &&
-         has_rewritten_handshake(map->second.get(), get_boot_time_ms() - kTimeoutMs)) {
+  while (map.is_open() && get_boot_time_ms() < deadline_ms &&
+         has_rewritten_handshake(map.get(), get_boot_time_ms() - kTimeoutMs)) {
     std::this_thread::sleep_for(kPollInterval);
   }
 }

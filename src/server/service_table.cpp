@@ -106,12 +106,16 @@ void ServiceTable::add_removed_services(const ServiceSet& present) {
 
 void ServiceTable::update_policies(const HostReport& report) {
   bool has_changed = false;
+  std::map<uint32_t, Endpoint> redirects;
   for (const ServiceReport& service : report.services) {
+    for (const auto& [port, listener] : service.redirects)
+      redirects[make_redirect_key(service.index, port)] = listener;
     const Policy policy = select_policy(service, *applied_config_);
     const MacAddress mac_address = service.mac_address.value_or(MacAddress{});
     has_changed |= std::exchange(settings_->policies[service.index], policy) != policy;
     has_changed |= std::exchange(settings_->mac_addresses[service.index], mac_address) != mac_address;
   }
+  programs_.set_redirects(redirects);
   if (has_changed) programs_.set_services(*settings_);
 }
 

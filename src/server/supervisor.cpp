@@ -57,7 +57,7 @@ void Supervisor::run(WorkerContext& context) {
   // program.
   while (context.continue_running() && !is_detached() && !load_shared(device_state_.config)) {
     if (key_reader_.get_live_keys(get_unix_time_ms()).count != 0) has_keys_ = true;
-    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+    context.wait_for_timeout(kPollIntervalNs);
   }
   repeat_check(context, std::array{host_check_event_.get_descriptor(), self_tests_.front().get_descriptor()},
                [&] {
@@ -70,8 +70,7 @@ void Supervisor::run(WorkerContext& context) {
 }
 
 void Supervisor::follow_devices(WorkerContext& context) {
-  while (context.continue_running() && !has_keys_)
-    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+  while (context.continue_running() && !has_keys_) context.wait_for_timeout(kPollIntervalNs);
   repeat_check(context, std::array{reply_routes_.get_descriptor(), device_check_event_.get_descriptor()},
                [&] {
                  check_devices();
@@ -93,7 +92,7 @@ void Supervisor::repeat_check(WorkerContext& context, std::span<const int> descr
     if (!should_continue) return;
     check_time_bucket.take_tokens(kCheckTimeLimit, start_ms, get_boot_time_ms() - start_ms);
     // Merges a burst of changes. A failed check may also have left its notifications unread.
-    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+    context.wait_for_timeout(kPollIntervalNs);
     if (may_check) context.wait_for_input(descriptors, kCheckIntervalNs);
   }
 }
@@ -147,7 +146,6 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
     self_tests_[position].add_problems(reports[position], keys);
   }
   HostReport report = merge_reports(interfaces_, reports);
-  redirect_map_.store_redirects(report.services);
   service_table_.update_policies(report);
   programs_.get_netfilter().finish_check(std::ranges::all_of(self_tests_, &SelfTest::has_final_results));
   report.services.resize(present_count);  // a removed service's problems are not reported

@@ -11,7 +11,6 @@
 #include "server/host/container_host.hpp"
 #include "server/loader/injector.hpp"
 #include "server/loader/programs.hpp"
-#include "server/loader/redirect_map.hpp"
 #include "server/self_test/bypass_monitor.hpp"
 #include "server/self_test/self_test.hpp"
 #include "server/service_table.hpp"
@@ -76,7 +75,6 @@ class Supervisor {
   KeyReader key_reader_;
   std::deque<SelfTest> self_tests_;
   ServicePublisher service_publisher_{injector_.get_name()};
-  RedirectMap redirect_map_{programs_.get_object()};
   BypassMonitor bypass_monitor_;
   ServiceTable service_table_;
 

@@ -80,12 +80,6 @@ inline constexpr const char* kSteeringNames[kSteeringCount] = {
     "requeued",         "segment_queued",    "segment_queue_full", "not_completion",  "syn_submitted",
     "firewall_dropped", "firewall_rejected", "rewrite_paused",     "open_failed"};
 
-struct ServiceCounts {
-  uint64_t packets;
-  uint64_t assigned;  // completions that were given to a listener
-  uint64_t accepted;  // and became connections
-};
-
 // One for each CPU, written only by it, and then one for the self-test.
 struct alignas(64) CpuCounts {
   uint64_t steering[kSteeringCount];
@@ -96,7 +90,6 @@ struct alignas(64) CpuCounts {
   uint64_t cookie_connections;
   uint64_t linux_connections;
   uint64_t send_failures;
-  ServiceCounts services[kMaxServices];
   TrafficCounts traffic;
 };
 

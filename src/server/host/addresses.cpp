@@ -16,14 +16,12 @@ std::vector<LocalAddress> list_local_addresses() {
     ifaddrmsg request{};
     request.ifa_family = family;
     socket.request_dump(RTM_GETADDR, request, "list the addresses", [&](const nlmsghdr& reply) {
-      const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&reply));
+      const auto& header = get_header<ifaddrmsg>(reply);
       if (header.ifa_family != family) return;
       const NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
       // On a point-to-point link, IFA_ADDRESS is the peer's.
-      const auto* bytes = static_cast<const uint8_t*>(
-          mnl_attr_get_payload(attributes.at(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS)));
-      addresses.push_back(
-          {family == AF_INET ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes), header.ifa_index});
+      const nlattr* address = attributes.at(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS);
+      addresses.push_back({load_address(family, mnl_attr_get_payload(address)), header.ifa_index});
     });
   }
   return addresses;

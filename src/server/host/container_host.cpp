@@ -16,15 +16,13 @@ constexpr char kNamePrefix[] = "syntick-serves-";
 
 void change_name(uint16_t message_type, const std::string& device_name, const std::string& name) {
   NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(
-          message_type, ifinfomsg{}, "change an alternative name of the TAP device", [](const nlmsghdr&) {},
-          [&](nlmsghdr& request) {
-            request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-            mnl_attr_put_strz(&request, IFLA_IFNAME, device_name.c_str());
-            nlattr* names = mnl_attr_nest_start(&request, IFLA_PROP_LIST);
-            mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, name.c_str());
-            mnl_attr_nest_end(&request, names);
-          });
+      .request_object(message_type, ifinfomsg{}, "change an alternative name of the TAP device", {},
+                      [&](nlmsghdr& request) {
+                        mnl_attr_put_strz(&request, IFLA_IFNAME, device_name.c_str());
+                        nlattr* names = mnl_attr_nest_start(&request, IFLA_PROP_LIST);
+                        mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, name.c_str());
+                        mnl_attr_nest_end(&request, names);
+                      });
 }
 
 }  // namespace
@@ -58,12 +56,11 @@ std::vector<Service> read_host_services(int32_t namespace_id) try {
     }
   };
   NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(RTM_GETLINK, ifinfomsg{}, "look for a server on the container's host", add_services,
-                    [&](nlmsghdr& request) {
-                      request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-                      mnl_attr_put_u32(&request, IFLA_TARGET_NETNSID, namespace_id);
-                      mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, kNamePrefix);
-                    });
+      .request_object(RTM_GETLINK, ifinfomsg{}, "look for a server on the container's host", add_services,
+                      [&](nlmsghdr& request) {
+                        mnl_attr_put_u32(&request, IFLA_TARGET_NETNSID, namespace_id);
+                        mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, kNamePrefix);
+                      });
   return services;
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_device) throw;

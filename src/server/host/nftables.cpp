@@ -63,7 +63,7 @@ std::array<bool, 2> find_state_rules() {
   query_nftables(NFT_MSG_GETRULE, 0, [&](const nlmsghdr& reply) {
     const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
     if (std::ranges::none_of(list_nested_attributes(expressions), is_state_match)) return;
-    const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+    const uint8_t family = get_header<nfgenmsg>(reply).nfgen_family;
     has_rules[true] |= family != NFPROTO_IPV6;
     has_rules[false] |= family != NFPROTO_IPV4;
   });

@@ -132,7 +132,7 @@ RoutingRules read_routing_rules(std::span<const Service> services) {
   SelectorValues values;
   NetlinkSocket(NETLINK_ROUTE)
       .request_dump(RTM_GETRULE, request, "list the routing rules", [&](const nlmsghdr& reply) {
-        const auto& rule = *static_cast<const fib_rule_hdr*>(mnl_nlmsg_get_payload(&reply));
+        const auto& rule = get_header<fib_rule_hdr>(reply);
         if (rule.family != request.family) return;
         NetlinkAttributes attributes = parse_attributes(reply, sizeof(rule));
         add_selectors(rule, attributes, values);

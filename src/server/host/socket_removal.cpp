@@ -1,15 +1,12 @@
 #include "server/host/socket_removal.hpp"
 
-#include <linux/inet_diag.h>
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <system_error>
 
 #include "base/log.hpp"
-#include "base/netlink.hpp"
+#include "base/tcp_sockets.hpp"
 
 namespace syntick::server {
 namespace {
@@ -43,18 +40,17 @@ void destroy_socket_if(const Flow& flow, uint32_t interface_index,
   request.id.idiag_if = interface_index;
   bool is_selected = false;
   const auto select_socket = [&](const nlmsghdr& reply) {
-    const auto& socket = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply));
+    const auto& socket = get_header<inet_diag_msg>(reply);
     // With the socket's cookie, the second request cannot match a successor on the tuple.
     std::ranges::copy(socket.id.idiag_cookie, request.id.idiag_cookie);
     is_selected = socket.idiag_state != TCP_LISTEN && should_destroy(parse_state(reply));
   };
-  const auto request_one = [](nlmsghdr& message) { message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; };
   try {
     NetlinkSocket netlink(NETLINK_SOCK_DIAG);
-    netlink.request_dump(SOCK_DIAG_BY_FAMILY, request, "find a TCP socket", select_socket, request_one);
+    netlink.request_object(SOCK_DIAG_BY_FAMILY, request, "find a TCP socket", select_socket);
     if (is_selected)
-      netlink.request_dump(SOCK_DESTROY, request, "destroy a TCP socket (requires CONFIG_INET_DIAG_DESTROY)",
-                           select_socket, request_one);
+      netlink.request_object(SOCK_DESTROY, request,
+                             "destroy a TCP socket (requires CONFIG_INET_DIAG_DESTROY)", select_socket);
   } catch (const std::system_error& error) {
     const bool is_gone = error.code().value() == ENOENT || error.code().value() == ESTALE;
     if (!is_gone) log_warning("{}", error.what());

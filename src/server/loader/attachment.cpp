@@ -6,22 +6,11 @@
 #include "bpf/object.hpp"
 
 namespace syntick::server {
-namespace {
-
-std::shared_ptr<const Settings> map_program_settings(const FileDescriptor& program) {
-  const auto maps = open_program_maps(program.get());
-  const auto map = maps.find("settings");
-  if (map == maps.end() || get_object_info<bpf_map_info>(map->second.get()).value_size != sizeof(Settings))
-    return nullptr;
-  return std::static_pointer_cast<Settings>(map_bpf_array(map->second.get(), sizeof(Settings)));
-}
-
-}  // namespace
 
 std::vector<FileDescriptor> open_steering_programs(uint32_t interface_index) {
   std::vector<FileDescriptor> programs = open_programs(interface_index, TcxHook::kIngress, "syntick_steer");
   std::erase_if(programs, [](const FileDescriptor& program) {
-    const std::shared_ptr<const Settings> settings = map_program_settings(program);
+    const std::shared_ptr<const Settings> settings = map_program_value<Settings>(program.get(), "settings");
     return settings && settings->self_test.ignores_clients;
   });
   return programs;
@@ -29,7 +18,7 @@ std::vector<FileDescriptor> open_steering_programs(uint32_t interface_index) {
 
 std::shared_ptr<const Settings> map_attached_settings(uint32_t interface_index) {
   for (const FileDescriptor& program : open_steering_programs(interface_index)) {
-    if (auto settings = map_program_settings(program)) return settings;
+    if (auto settings = map_program_value<Settings>(program.get(), "settings")) return settings;
   }
   return nullptr;
 }

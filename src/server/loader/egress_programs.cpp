@@ -11,8 +11,6 @@
 namespace syntick::server {
 namespace {
 
-constexpr char kEgressProgramName[] = "syntick_egress";
-
 // Calls `operation`, unless its interface has been deleted meanwhile.
 void ignore_missing_interface(const std::function<void()>& operation) try {
   operation();
@@ -22,24 +20,18 @@ void ignore_missing_interface(const std::function<void()>& operation) try {
 
 // Also if its server's first interface has been deleted, which leaves it no other owner.
 bool is_program_of(const FileDescriptor& program, uint32_t service_interface_index) {
-  const auto maps = open_program_maps(program.get());
-  const auto section = maps.find(SYNTICK_OWNER_SECTION);
+  const FileDescriptor section = open_program_map(program.get(), SYNTICK_OWNER_SECTION, sizeof(uint32_t));
   const uint32_t key = 0;
   uint32_t index = 0;
   char name[IF_NAMESIZE];
-  return section != maps.end() && bpf_map_lookup_elem(section->second.get(), &key, &index) == 0 &&
+  return section.is_open() && bpf_map_lookup_elem(section.get(), &key, &index) == 0 &&
          (index == service_interface_index || if_indextoname(index, name) == nullptr);
 }
 
 }  // namespace
 
-void EgressPrograms::attach_programs(const std::set<uint32_t>& interface_indexes) {
-  for (const uint32_t index : interface_indexes) {
-    if (interface_indexes_.contains(index)) continue;
-    ignore_missing_interface(
-        [&] { attach_first(index, object_.get_program_descriptor(kEgressProgramName), TcxHook::kEgress); });
-    interface_indexes_.insert(index);
-  }
+void attach_egress_program(uint32_t interface_index, int program) {
+  ignore_missing_interface([&] { attach_first(interface_index, program, TcxHook::kEgress); });
 }
 
 AttachedEgressPrograms::AttachedEgressPrograms(uint32_t service_interface_index) {

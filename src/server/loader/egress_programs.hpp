@@ -2,26 +2,16 @@
 // program, it outlives the process.
 #pragma once
 
-#include <set>
 #include <vector>
 
-#include "bpf/object.hpp"
 #include "server/loader/attachment.hpp"
 
 namespace syntick::server {
 
-// Those of this process.
-class EgressPrograms {
- public:
-  explicit EgressPrograms(const BpfObject& object) : object_(object) {}
+inline constexpr char kEgressProgramName[] = "syntick_egress";
 
-  // Skips the interfaces that have the program.
-  void attach_programs(const std::set<uint32_t>& interface_indexes);
-
- private:
-  const BpfObject& object_;
-  std::set<uint32_t> interface_indexes_;
-};
+// Does nothing if the interface has been deleted meanwhile.
+void attach_egress_program(uint32_t interface_index, int program);
 
 // Those that another process has left for a service interface.
 class AttachedEgressPrograms {

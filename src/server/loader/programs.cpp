@@ -118,7 +118,21 @@ void Programs::set_services(const ServiceSettings& services) {
 
 void Programs::observe_replies(std::set<uint32_t> interface_indexes) {
   for (const Attachment& attachment : attachments_) interface_indexes.insert(attachment.interface.index);
-  egress_programs_.attach_programs(interface_indexes);
+  for (const uint32_t index : interface_indexes) {
+    if (egress_indexes_.contains(index)) continue;
+    attach_egress_program(index, object_.get_program_descriptor(kEgressProgramName));
+    egress_indexes_.insert(index);
+  }
+}
+
+void Programs::set_redirects(const std::map<uint32_t, Endpoint>& redirects) {
+  if (redirects == redirects_) return;
+  const int map = object_.get_map_descriptor(kRedirectMapName);
+  for (const auto& [key, listener] : std::exchange(redirects_, redirects)) {
+    if (!redirects.contains(key)) bpf_map_delete_elem(map, &key);
+  }
+  // Linux answers the SYNs of a port that does not fit.
+  for (const auto& [key, listener] : redirects) bpf_map_update_elem(map, &key, &listener, BPF_ANY);
 }
 
 void Programs::attach_steering() {
@@ -132,7 +146,7 @@ void Programs::replace_steering(Attachment& attachment) const {
   std::vector<FileDescriptor>& old_programs = attachment.old_programs;
   const std::vector<uint32_t> ids = list_program_ids(index);
   const auto is_attached = [&](int descriptor) {
-    return std::ranges::count(ids, get_object_info<bpf_prog_info>(descriptor).id) != 0;
+    return std::ranges::count(ids, get_program_id(descriptor)) != 0;
   };
   // `syntick server detach` may have run since the constructor.
   std::erase_if(old_programs,
@@ -148,7 +162,7 @@ void Programs::replace_steering(Attachment& attachment) const {
 bool Programs::keep_steering_first(const Interface& interface) {
   const int program = get_steering_program();
   const std::vector<uint32_t> ids = list_program_ids(interface.index);
-  const auto position = std::ranges::find(ids, get_object_info<bpf_prog_info>(program).id);
+  const auto position = std::ranges::find(ids, get_program_id(program));
   if (position == ids.end()) return false;
   if (position != ids.begin()) {
     move_steering_first(interface.index);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -31,6 +32,8 @@ class Programs {
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);
+  // By make_redirect_key(): the listeners to which NAT sends the services' ports. For the same thread.
+  void set_redirects(const std::map<uint32_t, Endpoint>& redirects);
   // Before attach_steering(), and after a change of the routes.
   void observe_replies(std::set<uint32_t> interface_indexes);
   // Before attach_steering(), with DeviceReport::host_namespace_id.
@@ -88,7 +91,8 @@ class Programs {
   std::vector<Attachment> attachments_;
   uint32_t cpu_count_;
   BpfObject object_;
-  EgressPrograms egress_programs_{object_};
+  std::set<uint32_t> egress_indexes_;       // of the interfaces that have the egress program
+  std::map<uint32_t, Endpoint> redirects_;  // a copy of the BPF map
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<DrainState> drain_state_;
   std::shared_ptr<AdmissionTables[]> tables_;

@@ -1,14 +1,11 @@
 #include "server/loader/replay_memory.hpp"
 
-#include <linux/inet_diag.h>
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <set>
 
-#include "base/netlink.hpp"
 #include "base/system_call.hpp"
+#include "base/tcp_sockets.hpp"
 #include "bpf/inspection.hpp"
 #include "bpf/sharded_map.hpp"
 
@@ -25,41 +22,29 @@ static_assert(offsetof(AdmissionTables, replay_buckets) == 0);
 void create_orphan(int filter_program, uint32_t lifetime_s) {
   const FileDescriptor orphan(
       check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
-  const auto set_option = [&](int level, int name, const auto& value) {
-    check_system_call(setsockopt(orphan.get(), level, name, &value, sizeof(value)),
-                      "cannot set socket option {} at level {}", name, level);
-  };
-  set_option(SOL_SOCKET, SO_ATTACH_BPF, filter_program);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, lifetime_s * 1000);
+  set_socket_option(orphan.get(), SOL_SOCKET, SO_ATTACH_BPF, filter_program);
+  set_socket_option(orphan.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, lifetime_s * 1000);
   sockaddr_in endpoint{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
   auto* address = reinterpret_cast<sockaddr*>(&endpoint);
   socklen_t size = sizeof(endpoint);
   check_system_call(bind(orphan.get(), address, size), "cannot bind a socket to 127.0.0.1");
   check_system_call(getsockname(orphan.get(), address, &size), "cannot read a socket's port");
-  set_option(IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON);  // a firewall could drop a handshake
+  set_socket_option(orphan.get(), IPPROTO_TCP, TCP_REPAIR,
+                    TCP_REPAIR_ON);  // a firewall could drop a handshake
   check_system_call(connect(orphan.get(), address, size), "cannot connect a socket to 127.0.0.1");
   // With a zero send window the FIN is never sent, and Linux aborts the orphan after 5 minutes.
-  set_option(IPPROTO_TCP, TCP_REPAIR_WINDOW, tcp_repair_window{0, 1024, 1024, 1024, 0});
-  set_option(IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
-  set_option(SOL_SOCKET, SO_MARK, get_object_info<bpf_prog_info>(filter_program).id);
+  set_socket_option(orphan.get(), IPPROTO_TCP, TCP_REPAIR_WINDOW, tcp_repair_window{0, 1024, 1024, 1024, 0});
+  set_socket_option(orphan.get(), IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  set_socket_option(orphan.get(), SOL_SOCKET, SO_MARK, get_program_id(filter_program));
 }
 
 // Highest first. Only CAP_NET_ADMIN or CAP_NET_RAW can set a mark.
 std::set<uint32_t, std::greater<>> list_orphan_marks() {
   std::set<uint32_t, std::greater<>> marks;
-  inet_diag_req_v2 request{};
-  request.sdiag_family = AF_INET;
-  request.sdiag_protocol = IPPROTO_TCP;
-  request.idiag_states = 1U << TCP_FIN_WAIT1;
-  NetlinkSocket(NETLINK_SOCK_DIAG)
-      .request_dump(
-          SOCK_DIAG_BY_FAMILY, request, "list the TCP sockets (load the tcp_diag module)",
-          [&](const nlmsghdr& reply) {
-            const auto& id = static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply))->id;
-            const nlattr* mark = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_MARK];
-            if (mark != nullptr && id.idiag_sport == id.idiag_dport && id.idiag_src[0] == id.idiag_dst[0])
-              marks.insert(mnl_attr_get_u32(mark));
-          });
+  visit_tcp_sockets(1U << TCP_FIN_WAIT1, false, [&](const Flow& flow, const nlmsghdr& reply) {
+    const nlattr* mark = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_MARK];
+    if (mark != nullptr && flow == flow.get_reverse()) marks.insert(mnl_attr_get_u32(mark));
+  });
   return marks;
 }
 

@@ -29,14 +29,11 @@ FileDescriptor create_listener() {
   const auto check_step = [](int result) {
     check_system_call(result, "cannot create the SYN observer's listener");
   };
-  const auto set_option = [&](int level, int name, const auto& value) {
-    check_step(setsockopt(listener.get(), level, name, &value, sizeof(value)));
-  };
   check_step(listener.get());
   sock_filter discard{BPF_RET | BPF_K, 0, 0, 0};
-  set_option(SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &discard});
-  set_option(IPPROTO_IP, IP_FREEBIND, 1);
-  if (has_ipv6) set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  set_socket_option(listener.get(), SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &discard});
+  set_socket_option(listener.get(), IPPROTO_IP, IP_FREEBIND, 1);
+  if (has_ipv6) set_socket_option(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   const Address address = get_self_test_address(true);
   const SocketAddress ipv4_address({address, 0});
   sockaddr_in6 mapped_address{AF_INET6, 0, 0, {}, 0};
@@ -63,16 +60,12 @@ SynObserver::SynObserver(const BpfObject& steering_object, const SipKey& hash_ke
 }
 
 int SynObserver::attach_programs(bool is_ipv4) {
-  // Linux gives a priority to only one BPF program, and another process may have an observer too.
   const auto link_program = [&](const char* name, uint32_t hook, int first_priority, int step) {
-    constexpr int kMaxAttemptCount = 32;
-    for (int count = 0;; ++count) try {
-        const int priority = first_priority + count * step;
-        links_.push_back(link_to_netfilter(object_.get_program_descriptor(name), is_ipv4, hook, priority));
-        return priority;
-      } catch (const std::system_error& error) {
-        if (error.code() != std::errc::device_or_resource_busy || count == kMaxAttemptCount) throw;
-      }
+    return first_priority +
+           step * find_free_priority([&](int offset) {
+             links_.push_back(link_to_netfilter(object_.get_program_descriptor(name), is_ipv4, hook,
+                                                first_priority + step * offset));
+           });
   };
   if (links_.empty())
     links_.push_back(link_to_socket_lookup(object_.get_program_descriptor("syntick_absorb")));

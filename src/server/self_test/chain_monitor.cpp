@@ -20,7 +20,7 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const nlattr* hook = parse_nested_attributes(attributes[NFTA_CHAIN_HOOK])[NFTA_HOOK_HOOKNUM];
   if (hook == nullptr || is_own_table(mnl_attr_get_str(attributes[NFTA_CHAIN_TABLE]))) return;
-  const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+  const uint8_t family = get_header<nfgenmsg>(reply).nfgen_family;
   const uint32_t ingress_hook =
       family == NFPROTO_NETDEV ? uint32_t{NF_NETDEV_INGRESS} : uint32_t{NF_INET_INGRESS};
   chains.has_ingress |= ntohl(mnl_attr_get_u32(hook)) == ingress_hook;

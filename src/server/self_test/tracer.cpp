@@ -26,28 +26,12 @@ namespace {
 constexpr int kTraceTimeoutMs = 10;
 constexpr int64_t kUnusedHookLifetimeMs = 60'000;
 
-void set_socket_option(int socket, int level, int name, int value) {
-  check_system_call(setsockopt(socket, level, name, &value, sizeof(value)),
-                    "cannot set option {} of the self-test's socket", name);
-}
-
 // In repair mode a socket closes without a segment and without TIME_WAIT. Returns whether there was any.
 bool close_new_connections(int listener) {
   for (bool has_any = false;; has_any = true) {
     const FileDescriptor connection(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
     if (!connection.is_open()) return has_any;
     set_socket_option(connection.get(), IPPROTO_TCP, TCP_REPAIR, 1);
-  }
-}
-
-// Calls `attach_programs` with offsets from 0 on, until their priority is free.
-void try_priority_offsets(const std::function<void(int)>& attach_programs) {
-  for (int offset = 0;; ++offset) {
-    try {
-      return attach_programs(offset);
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::device_or_resource_busy || offset + 1 == kSelfTestPortCount) throw;
-    }
   }
 }
 
@@ -63,15 +47,17 @@ Tracer::Tracer(const Programs& programs, const Injector& injector, uint32_t inte
   state_ = object_.map_value<TracerState>("tracer_state");
   lookup_link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_lookup"));
   // Linux gives a hook's priority to only one BPF program, which makes the source port this process's own.
-  try_priority_offsets([&](int offset) {
-    if (kFirstSelfTestPort + offset == excluded_port)
-      throw std::system_error(EBUSY, std::generic_category(), "cannot reserve the self-test's source port");
-    for (const bool is_ipv4 : {true, false}) {
-      output_links_[is_ipv4] = link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
-                                                 NF_INET_LOCAL_OUT, INT_MIN + 1 + offset);
-    }
-    state_->source_port = kFirstSelfTestPort + offset;
-  });
+  static_assert(kSelfTestPortCount == kMaxPriorityCount);
+  state_->source_port = kFirstSelfTestPort + find_free_priority([&](int offset) {
+                          if (kFirstSelfTestPort + offset == excluded_port)
+                            throw std::system_error(EBUSY, std::generic_category(),
+                                                    "cannot reserve the self-test's source port");
+                          for (const bool is_ipv4 : {true, false}) {
+                            output_links_[is_ipv4] =
+                                link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
+                                                  NF_INET_LOCAL_OUT, INT_MIN + 1 + offset);
+                          }
+                        });
 }
 
 Segment Tracer::make_syn(const Endpoint& destination) const {

@@ -19,7 +19,7 @@ MacAddress look_up_gateway(NetlinkSocket& socket, const NextHop& next_hop) try {
   request.ndm_family = next_hop.gateway.family;
   request.ndm_ifindex = static_cast<int>(next_hop.interface_index);
   MacAddress mac_address{};
-  socket.request_dump(
+  socket.request_object(
       RTM_GETNEIGH, request, "look up a neighbour",
       [&](const nlmsghdr& reply) {
         const nlattr* address = parse_attributes(reply, sizeof(request))[NDA_LLADDR];
@@ -27,7 +27,6 @@ MacAddress look_up_gateway(NetlinkSocket& socket, const NextHop& next_hop) try {
           mac_address = load_mac_address(static_cast<const uint8_t*>(mnl_attr_get_payload(address)));
       },
       [&](nlmsghdr& message) {
-        message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
         mnl_attr_put(&message, NDA_DST, request.ndm_family == AF_INET ? 4 : 16, next_hop.gateway.words);
       });
   return mac_address;

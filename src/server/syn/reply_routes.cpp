@@ -74,7 +74,7 @@ Prefixes list_route_prefixes(uint8_t family) {
   NetlinkSocket socket(NETLINK_ROUTE);
   socket.allow_concurrent_changes();  // their notifications lead to another update
   socket.request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
-    const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+    const auto& header = get_header<rtmsg>(reply);
     if (header.rtm_family != family) return;
     NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
     add_prefix(load_prefix(family, attributes[RTA_DST], header.rtm_dst_len), family == AF_INET, prefixes);
@@ -152,7 +152,7 @@ std::set<uint32_t> list_ethernet_interfaces() {
   NetlinkSocket socket(NETLINK_ROUTE);
   socket.allow_concurrent_changes();  // their notifications lead to another update
   socket.request_dump(RTM_GETLINK, ifinfomsg{}, "list the network interfaces", [&](const nlmsghdr& reply) {
-    const auto& link = *static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply));
+    const auto& link = get_header<ifinfomsg>(reply);
     if (link.ifi_type == ARPHRD_ETHER) indexes.insert(link.ifi_index);
   });
   return indexes;

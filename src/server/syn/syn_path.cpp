@@ -37,7 +37,7 @@ void SynPath::run(WorkerContext& context) {
     // A lookup may wait for the kernel's routing lock.
     context.run_blocking([&] { neighbour_monitor_.update_gateways(); });
     overload_monitor_.update_limit();
-    context.wait_for_input(std::span<const int>(), kMinPollIntervalNs);
+    context.wait_for_timeout(kMinPollIntervalNs);
     context.wait_for_input(neighbour_monitor_.get_descriptor(), kMaxPollIntervalNs);
   }
 }

@@ -1,9 +1,6 @@
 #include "server/syn/tuple_bitmap.hpp"
 
-#include <linux/inet_diag.h>
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <atomic>
@@ -13,7 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "base/netlink.hpp"
+#include "base/tcp_sockets.hpp"
 
 namespace syntick::server {
 namespace {
@@ -38,20 +35,12 @@ bool rebuild_bitmap(FloodState& floods, WorkerContext& context) try {
   TupleBitmap& bitmap = floods.used_tuples[(floods.tuple_version + 1) % 2];
   for (uint64_t& word : bitmap.words) std::atomic_ref(word).store(0, std::memory_order_relaxed);
   sleep_ms(kSocketCreationTimeMs);
-  for (const uint8_t family : {AF_INET, AF_INET6}) {
-    inet_diag_req_v2 request{};
-    request.sdiag_family = family;
-    request.sdiag_protocol = IPPROTO_TCP;
-    request.idiag_states = ((2U << TCP_CLOSING) - 1) & ~(1U << TCP_LISTEN | 1U << TCP_CLOSE);
-    NetlinkSocket(NETLINK_SOCK_DIAG)
-        .request_dump(SOCK_DIAG_BY_FAMILY, request, "list the TCP sockets", [&](const nlmsghdr& reply) {
-          static_cast<void>(context.continue_running());
-          const inet_diag_sockid& id = static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply))->id;
-          const uint32_t index =
-              TupleBitmap::get_index(id.idiag_dst[family == AF_INET ? 0 : 3], ntohs(id.idiag_dport));
-          std::atomic_ref(bitmap.words[index / 64]).fetch_or(uint64_t{1} << index % 64);
-        });
-  }
+  constexpr uint32_t kStateMask = ((2U << TCP_CLOSING) - 1) & ~(1U << TCP_LISTEN | 1U << TCP_CLOSE);
+  visit_tcp_sockets(kStateMask, false, [&](const Flow& flow, const nlmsghdr&) {
+    static_cast<void>(context.continue_running());
+    const uint32_t index = TupleBitmap::get_index(flow.source.words[3], flow.source_port);
+    std::atomic_ref(bitmap.words[index / 64]).fetch_or(uint64_t{1} << index % 64);
+  });
   ++std::atomic_ref(floods.tuple_version);
   return true;
 } catch (const std::system_error& error) {
@@ -66,7 +55,7 @@ void follow_flood(FloodState& floods, WorkerContext& context) {
   int64_t next_rebuild_ms = 0;
   int64_t last_flood_ms = get_boot_time_ms();
   for (; context.continue_running() && get_boot_time_ms() - last_flood_ms < kUnusedBitmapLifetimeMs;
-       context.wait_for_input(std::span<const int>(), kBitmapPollIntervalNs)) {
+       context.wait_for_timeout(kBitmapPollIntervalNs)) {
     const uint64_t flood_end_sum =
         std::atomic_ref(floods.syn_flood_end).load() + std::atomic_ref(floods.segment_flood_end).load();
     if (std::exchange(last_flood_end_sum, flood_end_sum) == flood_end_sum) continue;
@@ -98,7 +87,7 @@ void maintain_tuple_bitmap(FloodState& floods, WorkerContext& context) {
       follow_flood(floods, context);
       if (context.continue_running()) mark_all_tuples(floods);  // the flood may outlive the process
     }
-    context.wait_for_input(std::span<const int>(), kBitmapPollIntervalNs);
+    context.wait_for_timeout(kBitmapPollIntervalNs);
   }
 }
 

@@ -24,8 +24,6 @@ constexpr char kXdpProgramName[] = "syntick_server";
 constexpr int64_t kXdpStartIntervalNs = 5 * kNanosecondsPerMillisecond;
 constexpr int64_t kXdpPollIntervalNs = 50 * kNanosecondsPerMillisecond;
 
-uint32_t get_program_id(int program) { return get_object_info<bpf_prog_info>(program).id; }
-
 FileDescriptor open_xdp_front(const Interface& interface) try {
   return open_attached_program(read_link(interface.index), kXdpProgramName);
 } catch (const InputError&) {
@@ -137,7 +135,7 @@ void XdpFront::run(WorkerContext& context) {
     } catch (const std::system_error& error) {
       set_problem(error.what());
     }
-    context.wait_for_input(std::span<const int>(), has_started_ ? kXdpPollIntervalNs : kXdpStartIntervalNs);
+    context.wait_for_timeout(has_started_ ? kXdpPollIntervalNs : kXdpStartIntervalNs);
   }
 }
 
