@@ -70,6 +70,17 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *proven_sources*
 	A file of addresses or prefixes, one per line, that a filter prefers from the start as if they had completed one.
 
+*max_source_connection_rate*
+	A DPDK or tunnel filter's limit on completed handshakes per second for each IPv4 address or IPv6 /64, such as 0.5.
+	Beyond it, and a burst of one second or 8, it drops that source's SYNs.
+
+*blocked_sources*
+	A file of up to 2 million prefixes whose SYNs a DPDK or tunnel filter drops. Each reload reads it again.
+
+*max_other_port_rate*, *unlimited_ports*
+	A DPDK or tunnel filter's limit on packets per second for the other TCP ports of the services' addresses, and the ports or
+	ranges that are exempt.
+
 *standby_rate*, *standby_hold_s*
 	A filter passes SYNs to the servers until their rate exceeds the first, and again after that many quiet seconds (default 10).
 

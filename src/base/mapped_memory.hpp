@@ -17,4 +17,12 @@ std::shared_ptr<Element[]> map_zeroed_array(size_t count) {
   return {static_cast<Element*>(memory), [size](Element* address) { munmap(address, size); }};
 }
 
+// One object of zeros, in huge pages if the host has them, whose first use causes no page fault.
+template <class Object>
+std::shared_ptr<Object> map_prefaulted_object() {
+  const std::shared_ptr<Object[]> memory = map_zeroed_array<Object>(1);
+  for (const int hint : {MADV_HUGEPAGE, MADV_POPULATE_WRITE}) madvise(&memory[0], sizeof(Object), hint);
+  return {memory, &memory[0]};
+}
+
 }  // namespace syntick

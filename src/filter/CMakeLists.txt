@@ -1,3 +1,4 @@
 add_subdirectory(dpdk)
+add_subdirectory(limits)
 add_subdirectory(xdp)
-syntick_add_library(syntick_filter syntick_node syntick_responder syntick_screen syntick_tunnel)
+syntick_add_library(syntick_filter syntick_filter_limits syntick_node syntick_responder syntick_screen syntick_tunnel)

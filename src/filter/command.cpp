@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "base/errors.hpp"
+#include "filter/limit_policy.hpp"
 #include "filter/transport.hpp"
 #include "node/announcement_table.hpp"
 #include "node/daemon_command.hpp"
@@ -23,6 +24,7 @@ class FilterDaemon final : public Daemon {
     declare_node_options(options, config_);
     policy_.declare_options(options);
     screening_.declare_options(options, config_.services);
+    limit_policy_.declare_options(options);
     declare_filter_announcement_options(options, announcement_);
     for (const auto& transport : transports_) transport->declare_options(options, config_);
     options.add_validator([this] { select_transport(); });
@@ -34,13 +36,16 @@ class FilterDaemon final : public Daemon {
     for (uint32_t index = 0; index < config_.worker_count; ++index)
       filters_.emplace_back(config_.services, state).follow_services(service_updates_);
     for (Filter& filter : filters_) filter.set_sample_ring(node.get_sample_ring());
-    directory_.emplace(node, transport_->can_screen_segments())
-        .set_config(screening_, policy_.standby_hold_s);
+    directory_.emplace(node, transport_->uses_filters()).set_config(screening_, policy_.standby_hold_s);
     for (Filter& filter : filters_) filter.get_screen().set_state(directory_->get_state());
-    node.set_reload_handler([this, state](const ServiceSet& services) {
+    limit_policy_.start_limits(node);
+    for (Filter& filter : filters_) filter.follow_limits(limit_policy_.get_updates());
+    node.set_reload_handler([this, state, &node](const ServiceSet& services) {
+      Limits limits = limit_policy_.prepare_limits(node);
       service_updates_.store_value(transport_->set_services(services));
       policy_.apply_limits(*state);
       directory_->set_config(screening_, policy_.standby_hold_s);
+      limit_policy_.publish_limits(std::move(limits));
     });
     node.add_traffic_source([this](TrafficCounts& totals) {
       for (const Filter& filter : filters_) filter.get_counters().traffic.add_to_totals(totals);
@@ -72,6 +77,10 @@ class FilterDaemon final : public Daemon {
     if (selected_count != 1)
       throw InputError(
           fmt::format("the filter needs exactly one transport: set {}", fmt::join(flags, " or ")));
+    if (const std::string key = limit_policy_.find_used_key(); !key.empty() && !transport_->uses_filters()) {
+      throw InputError(
+          fmt::format("an XDP filter does not support {}; remove it, or use syntick-dpdk or a tunnel", key));
+    }
   }
 
   template <class Selector>
@@ -115,6 +124,7 @@ class FilterDaemon final : public Daemon {
   FilterPolicy policy_;
   ScreeningConfig screening_;
   std::optional<FilterDirectory> directory_;
+  LimitPolicy limit_policy_;
   FilterAnnouncement announcement_;
   Published<ServiceSet> service_updates_;
   std::deque<Filter> filters_;

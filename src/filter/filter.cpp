@@ -42,6 +42,7 @@ void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
       responder_.set_services(*services);
   }
   now_ns_ = static_cast<uint64_t>(monotonic_ns);
+  limiter_.update_limits(now_ns_);
   queue_delay_ns_ = static_cast<uint64_t>(std::max<int64_t>(queue.delay_ns, 0));
   shed_state_.update_load(now_ns_, queue);
   concentrate_shedding();
@@ -66,12 +67,14 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   sampler_.sample_batch(packets, now_ns_);
   const bool is_selecting =
       state_->shares.is_selecting(shed_state_) && keys.count != 0 && !state_->standby.is_standing_by(now_ns_);
+  const PacketMask* refused = limiter_.find_refused_sources(packets);
   if (is_selecting) {
-    process_selected_packets(responder_, packets, keys, *state_, shed_state_, now_ns_, result_);
+    process_selected_packets(responder_, packets, refused, keys, *state_, shed_state_, now_ns_, result_);
   } else {
     responder_.process_batch(packets, keys, kMaxBatchSize, result_);
   }
   shed_state_.shedder.count_packets(packet_count, result_.reply_count + result_.shed_count);
+  limiter_.limit_packets(packets, get_services(), keys, result_);
   if (!pass_syns_on_standby(packets)) {
     if (!is_selecting) {
       result_.limit_replies(packet_count,
@@ -87,7 +90,7 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   const bool has_peers = screen_.screen_batch(packets, keys, now_ns_, state_->standby, result_, completions);
   const uint32_t segment_count = count_outcomes(packet_count);
   if (has_peers) {
-    record_completions(packets, completions, 1);
+    record_completions(packets, keys, completions, 1);
   } else if (segment_count != 0) {
     validate_segments(packets, keys, segment_count);
   }
@@ -148,7 +151,7 @@ void Filter::pass_known_syns(std::span<const PacketView> packets) {
   if (has_known_syn) result_.count_outcomes(packet_count);
 }
 
-// A probe's outcome overrides standby and shedding.
+// A probe's outcome overrides standby, shedding and the limits on sources.
 void Filter::handle_probes(std::span<const PacketView> packets, const LiveKeys& keys) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
   const auto handle_probe = [&](uint16_t index) {
@@ -198,7 +201,7 @@ uint32_t Filter::count_outcomes(uint32_t packet_count) {
 // predates the filter.
 void Filter::validate_segments(std::span<const PacketView> packets, const LiveKeys& keys,
                                uint32_t segment_count) {
-  if (is_backlogged() &&
+  if (is_backlogged() && !limiter_.is_counting_completions() &&
       !validation_bucket_.take_tokens(kValidationLimit, static_cast<int64_t>(now_ns_ / kMillisecondNs),
                                       segment_count)) {
     skipped_segment_count_ += segment_count;
@@ -206,11 +209,11 @@ void Filter::validate_segments(std::span<const PacketView> packets, const LiveKe
   }
   // Without the weight, the SYNs of the skipped batches' handshakes would look like a flood.
   const uint64_t weight = 1 + std::exchange(skipped_segment_count_, 0) / segment_count;
-  record_completions(packets, responder_.count_completions(packets, result_, keys), weight);
+  record_completions(packets, keys, responder_.count_completions(packets, result_, keys), weight);
 }
 
-void Filter::record_completions(std::span<const PacketView> packets, const CompletionCounts& counts,
-                                uint64_t weight) {
+void Filter::record_completions(std::span<const PacketView> packets, const LiveKeys& keys,
+                                const CompletionCounts& counts, uint64_t weight) {
   const auto count_completions = [&](Validation validation, uint32_t count) {
     counters_.completions[static_cast<size_t>(validation)].add(count);
   };
@@ -218,6 +221,7 @@ void Filter::record_completions(std::span<const PacketView> packets, const Compl
   for (const uint16_t index : std::span(counts.valid_indexes, counts.valid)) {
     Segment completion;
     parse_segment(packets[index], completion);
+    limiter_.count_completion(packets[index], completion, keys);
     const Validation validation = state_->record_completion(completion);
     count_completions(validation, 1);
     if (validation == Validation::kValid)

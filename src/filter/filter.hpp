@@ -1,6 +1,7 @@
 // One filter worker's verdicts and counters. Has no socket or clock, and never allocates.
 #pragma once
 
+#include "filter/limits/limiter.hpp"
 #include "filter/policy.hpp"
 #include "node/published.hpp"
 #include "probe/log.hpp"
@@ -26,6 +27,8 @@ class Filter {
 
   // Takes its services from `updates` from the next update_load() on. `updates` must outlive the filter.
   void follow_services(const Published<ServiceSet>& updates) { service_updates_ = &updates; }
+  // Likewise.
+  void follow_limits(const Published<Limits>& updates) { limiter_.follow_limits(updates); }
 
   // Recognizes probes, unless `log` is null. It must outlive the filter.
   void set_probe_log(ProbeLog* log) { probe_log_ = log; }
@@ -53,8 +56,8 @@ class Filter {
   void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
   uint32_t count_outcomes(uint32_t packet_count);
   void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count);
-  void record_completions(std::span<const PacketView> packets, const CompletionCounts& counts,
-                          uint64_t weight);
+  void record_completions(std::span<const PacketView> packets, const LiveKeys& keys,
+                          const CompletionCounts& counts, uint64_t weight);
 
   Responder responder_;
   SegmentScreen screen_;
@@ -71,6 +74,7 @@ class Filter {
   uint64_t skipped_segment_count_ = 0;  // since the last batch that was validated
   BatchResult result_{};
   FilterCounters counters_;
+  Limiter limiter_;
 };
 
 }  // namespace syntick

@@ -64,13 +64,11 @@ void FilterPolicy::apply_limits(FilterState& state) const {
 }
 
 std::shared_ptr<FilterState> make_filter_state(const FilterPolicy& policy, bool is_prefaulted) {
-  const std::shared_ptr<FilterState[]> memory = map_zeroed_array<FilterState>(1);
-  if (is_prefaulted) {
-    for (const int hint : {MADV_HUGEPAGE, MADV_POPULATE_WRITE})
-      madvise(&memory[0], sizeof(FilterState), hint);
-  }
-  policy.initialize_state(memory[0]);
-  return {memory, &memory[0]};
+  const std::shared_ptr<FilterState> state =
+      is_prefaulted ? map_prefaulted_object<FilterState>()
+                    : std::static_pointer_cast<FilterState>(map_zeroed_array<FilterState>(1));
+  policy.initialize_state(*state);
+  return state;
 }
 
 }  // namespace syntick

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <vector>
 
@@ -71,47 +72,65 @@ bool remove_duplicates(std::vector<Prefix>& prefixes) {
   return counts[0] <= kMaxSourceCount && counts[1] <= kMaxNetworkCount;
 }
 
-std::vector<Prefix> read_prefixes(const std::string& path) {
+// `has_room` is called after each prefix and at the end of the file, and may remove duplicates. `limit`
+// describes what it allows.
+std::vector<Prefix> read_prefixes(const std::string& path, std::string_view limit,
+                                  const std::function<bool(std::vector<Prefix>&, bool is_end)>& has_room) {
   const std::string contents = read_file(path, kMaxFileSize);
   SourceRowReader reader(contents);
   std::vector<Prefix> prefixes;
   std::vector<std::string> errors;
-  uint64_t counts[2] = {};                       // indexed by is_networks, with duplicates
-  size_t compaction_size = 2 * kMaxSourceCount;  // bounds the memory
   bool is_too_large = false;
   while (reader.has_rows() && errors.size() < kMaxNamedLines && !is_too_large) {
     try {
       const std::optional<Prefix> prefix = reader.read_row();
       if (!prefix) continue;
-      const Expansion expansion(prefixes.emplace_back(*prefix));
-      counts[expansion.is_networks] += expansion.count;
-      is_too_large = expansion.count > kMaxNetworkCount;
+      prefixes.push_back(*prefix);
+      is_too_large = !has_room(prefixes, false);
     } catch (const InputError& error) {
       errors.push_back(fmt::format("{}:{}: {}", path, reader.get_line_number(), hide_secrets(error.what())));
     }
-    if (prefixes.size() == compaction_size) {
-      is_too_large = !remove_duplicates(prefixes);
-      compaction_size = prefixes.size() + kMaxSourceCount;
-    }
   }
-  if (is_too_large ||
-      ((counts[0] > kMaxSourceCount || counts[1] > kMaxNetworkCount) && !remove_duplicates(prefixes))) {
-    errors.push_back(fmt::format(
-        "{}:{}: the file exceeds {} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
-        path, reader.get_line_number(), kMaxSourceCount, kMaxNetworkCount));
-  }
+  if (is_too_large || !has_room(prefixes, true))
+    errors.push_back(fmt::format("{}:{}: the file exceeds {}", path, reader.get_line_number(), limit));
   if (errors.empty() && prefixes.empty() && reader.has_header())
     errors.push_back(fmt::format("{}: has text, but no IP address", path));
   if (!errors.empty()) throw InputError(fmt::format("{}", fmt::join(errors, "\n")));
   return prefixes;
 }
 
+std::vector<Prefix> read_proven_sources(const std::string& path) {
+  uint64_t counts[2] = {};                       // indexed by is_networks, with duplicates
+  size_t compaction_size = 2 * kMaxSourceCount;  // bounds the memory
+  const auto has_room = [&](std::vector<Prefix>& prefixes, bool is_end) {
+    if (is_end)
+      return (counts[0] <= kMaxSourceCount && counts[1] <= kMaxNetworkCount) || remove_duplicates(prefixes);
+    const Expansion expansion(prefixes.back());
+    counts[expansion.is_networks] += expansion.count;
+    if (expansion.count > kMaxNetworkCount) return false;
+    if (prefixes.size() < compaction_size) return true;
+    const bool is_within_limit = remove_duplicates(prefixes);
+    compaction_size = prefixes.size() + kMaxSourceCount;
+    return is_within_limit;
+  };
+  return read_prefixes(path,
+                       fmt::format("{} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
+                                   kMaxSourceCount, kMaxNetworkCount),
+                       has_room);
+}
+
 }  // namespace
 
-void check_source_file(const std::string& path) { read_prefixes(path); }
+std::vector<Prefix> read_blocked_sources(const std::string& path) {
+  return read_prefixes(
+      path, fmt::format("{} prefixes", kMaxBlockedPrefixCount),
+      [](std::vector<Prefix>& prefixes, bool) { return prefixes.size() <= kMaxBlockedPrefixCount; });
+}
+
+void check_source_file(const std::string& path) { read_proven_sources(path); }
 
 void load_source_file(const std::string& path, ProvenSources& sources) {
-  const std::vector<Prefix> prefixes = read_prefixes(path);
+  const std::vector<Prefix> prefixes = read_proven_sources(path);
   sources.clear_networks();
   for (const Prefix& prefix : prefixes) {
     const Expansion expansion(prefix);

@@ -19,9 +19,8 @@ class FilterTransport {
   // The flag that selects this transport, and whether it was given.
   virtual std::string get_selecting_flag() const = 0;
   virtual bool is_selected() const = 0;
-
-  // False if packets pass without a Filter.
-  virtual bool can_screen_segments() const { return true; }
+  // False if its packets reach no Filter.
+  virtual bool uses_filters() const { return true; }
 
   // Called first. Returns the initialized state that all Filters share.
   virtual std::shared_ptr<FilterState> create_state(const NodeConfig& /*config*/,

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <future>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
@@ -25,6 +26,7 @@ namespace {
 constexpr int64_t kCheckIntervalMs = 1000;
 // Until the first check, readiness is polled this often, and a node that is not ready yet is not reported.
 constexpr int64_t kStartupPollIntervalMs = 20;
+constexpr int kBackgroundPollIntervalMs = 5;
 
 // Threads that start later inherit the mask.
 FileDescriptor block_signals() {
@@ -53,6 +55,9 @@ struct Node::Runtime {
   ReloadHandler reload_handler = [](const ServiceSet&) {
     throw std::runtime_error("this daemon cannot reload its options; restart it");
   };
+  std::function<void()> file_reload_handler = [] {};
+  std::vector<std::function<void()>> periodic_tasks;
+  int64_t next_check_ms = 0;
   uint64_t reload_count = 0;
   std::string reload_error;
 
@@ -64,27 +69,41 @@ struct Node::Runtime {
         reload_options(config.reload_options) {}
 
   void run_event_loop() {
+    next_check_ms = get_monotonic_ms() + kCheckIntervalMs;
     pollfd entries[] = {{signals.get(), POLLIN, 0},
                         {workers.get_stop_descriptor(), POLLIN, 0},
                         {http_server.get_descriptor(), POLLIN, 0}};
-    int64_t next_check_ms = get_monotonic_ms() + kCheckIntervalMs;
-    while ((entries[0].revents == 0 || handle_signal()) && entries[1].revents == 0) {
-      http_server.serve_requests();
-      const int64_t now_ms = get_monotonic_ms();
-      pages.get_sample_reporter().update_interval(now_ms);
-      if (now_ms >= next_check_ms) {
-        next_check_ms = now_ms + kCheckIntervalMs;
-        if (workers.check_progress()) sd_notify(0, "WATCHDOG=1");
-        pages.update_probe_log(keyring_watcher.get_snapshot());
-        announce_readiness();
-      } else if (announced_state.empty() && pages.find_readiness_problems().empty()) {
-        announce_readiness();
-      }
-      const int64_t timeout_ms =
-          std::min(pages.get_flood_monitor().poll_sources(),
-                   announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms);
-      poll(entries, std::size(entries), static_cast<int>(http_server.get_timeout_ms(timeout_ms)));
+    while ((entries[0].revents == 0 || handle_signal()) && entries[1].revents == 0)
+      poll(entries, std::size(entries), run_due_work());
+  }
+
+  // Signals wait until `task` has ended.
+  void run_in_background(const std::function<void()>& task) {
+    std::future<void> result = std::async(std::launch::async, task);
+    pollfd entry{http_server.get_descriptor(), POLLIN, 0};
+    while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      poll(&entry, 1, std::min(run_due_work(), kBackgroundPollIntervalMs));
+    result.get();
+  }
+
+  // Returns the timeout of the next poll call.
+  int run_due_work() {
+    http_server.serve_requests();
+    const int64_t now_ms = get_monotonic_ms();
+    pages.get_sample_reporter().update_interval(now_ms);
+    if (now_ms >= next_check_ms) {
+      next_check_ms = now_ms + kCheckIntervalMs;
+      if (workers.check_progress()) sd_notify(0, "WATCHDOG=1");
+      pages.update_probe_log(keyring_watcher.get_snapshot());
+      announce_readiness();
+      for (const auto& run_task : periodic_tasks) run_task();
+    } else if (announced_state.empty() && pages.find_readiness_problems().empty()) {
+      announce_readiness();
     }
+    const int64_t timeout_ms =
+        std::min(pages.get_flood_monitor().poll_sources(),
+                 announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms);
+    return static_cast<int>(http_server.get_timeout_ms(timeout_ms));
   }
 
   // Returns false for a signal that stops the node.
@@ -94,17 +113,18 @@ struct Node::Runtime {
     if (information.ssi_signo != SIGHUP) return false;
     keyring_watcher.request_read();
     reload_configuration();
+    ++reload_count;
     send_reload_result(information.ssi_int, reload_error);
     return true;
   }
 
   void reload_configuration() {
-    ++reload_count;
     try {
       const std::vector<std::string> changed_keys = reload_options([this](const ServiceSet& services) {
         reload_handler(services);
         pages.set_services(services);
       });
+      if (changed_keys.empty()) file_reload_handler();
       reload_error.clear();
       log_info("reloaded: {}",
                changed_keys.empty() ? "no option changed" : fmt::format("{}", fmt::join(changed_keys, ", ")));
@@ -183,6 +203,16 @@ void Node::drop_capabilities(std::vector<int> retained) {
 }
 
 void Node::set_reload_handler(ReloadHandler apply) { runtime_->reload_handler = std::move(apply); }
+
+void Node::set_file_reload_handler(std::function<void()> reload_files) {
+  runtime_->file_reload_handler = std::move(reload_files);
+}
+
+void Node::run_in_background(const std::function<void()>& task) { runtime_->run_in_background(task); }
+
+void Node::add_periodic_task(std::function<void()> run_task) {
+  runtime_->periodic_tasks.push_back(std::move(run_task));
+}
 
 void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_worker) {
   runtime_->workers.add_worker(std::move(name), std::move(run_worker));

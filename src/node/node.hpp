@@ -58,6 +58,13 @@ class Node {
   // On SIGHUP, once changed options are stored in their targets, `apply` must put them all into effect, or
   // throw and change nothing. A service that remains keeps its index. Without a handler, a change is refused.
   void set_reload_handler(ReloadHandler apply);
+  // Runs instead of that handler if no option has changed, to reread the files that options name.
+  void set_file_reload_handler(std::function<void()> reload_files);
+  // For a reload's slow steps: runs `task` on another thread, and serves the admin endpoint and the watchdog
+  // until it has ended. Rethrows its exception.
+  void run_in_background(const std::function<void()>& task);
+  // `run_task` runs once a second.
+  void add_periodic_task(std::function<void()> run_task);
   // `run_worker` gets its own thread. If it returns or throws, the node stops.
   void add_worker(std::string name, std::function<void(WorkerContext&)> run_worker);
 

@@ -26,19 +26,28 @@ enum class Outcome : uint8_t {
   kBadFlags,
   kBadFragment,
   kBadSource,
-  kSynAck,       // a service only accepts connections, so it expects none
-  kScreened,     // a kSegment of no known session or handshake, in a flood of such segments
-  kMssTooSmall,  // like kSmallMss, but beyond the rate at which a filter passes them
-  kShed,         // a SYN beyond the reply budget
+  kSynAck,            // a service only accepts connections, so it expects none
+  kScreened,          // a kSegment of no known session or handshake, in a flood of such segments
+  kOtherPortLimited,  // TCP for another port of a service's address, beyond max_other_port_rate
+  kMssTooSmall,       // like kSmallMss, but beyond the rate at which a filter passes them
+  kBlockedSource,     // a SYN from one of blocked_sources
+  kSourceLimited,     // a SYN from a source that has exceeded max_source_connection_rate
+  kShed,              // a SYN beyond the reply budget
 };
 inline constexpr uint32_t kOutcomeCount = static_cast<uint32_t>(Outcome::kShed) + 1;
 
 // The metric label and `explain` reason of each Outcome.
-inline constexpr const char* kOutcomeNames[kOutcomeCount] = {
-    "syn_answered", "other_traffic", "segment",       "fragment",      "no_keyring",
-    "small_mss",    "standby",       "truncated",     "bad_ip_header", "bad_tcp_header",
-    "bad_options",  "bad_checksum",  "bad_flags",     "bad_fragment",  "bad_source",
-    "syn_ack",      "screened",      "mss_too_small", "shed"};
+inline constexpr const char* kOutcomeNames[kOutcomeCount] = {"syn_answered",   "other_traffic",
+                                                             "segment",        "fragment",
+                                                             "no_keyring",     "small_mss",
+                                                             "standby",        "truncated",
+                                                             "bad_ip_header",  "bad_tcp_header",
+                                                             "bad_options",    "bad_checksum",
+                                                             "bad_flags",      "bad_fragment",
+                                                             "bad_source",     "syn_ack",
+                                                             "screened",       "other_port_limited",
+                                                             "mss_too_small",  "blocked_source",
+                                                             "source_limited", "shed"};
 
 SYNTICK_INLINE constexpr Verdict get_verdict(Outcome outcome) {
   if (outcome == Outcome::kSynAnswered) return Verdict::kReply;

@@ -27,8 +27,8 @@ struct IndexList {
 }  // namespace
 
 void process_selected_packets(const Responder& responder, std::span<const PacketView> packets,
-                              const LiveKeys& keys, FilterState& state, QueueShedState& queue,
-                              uint64_t now_ns, BatchResult& result) {
+                              const PacketMask* refused, const LiveKeys& keys, FilterState& state,
+                              QueueShedState& queue, uint64_t now_ns, BatchResult& result) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
   ReplyShares& shares = state.shares;
   Screening screenings[kMaxBatchSize]{};
@@ -50,6 +50,15 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
   std::fill_n(result.outcomes, packet_count, Outcome::kShed);
   std::fill_n(result.tcp_flags, packet_count, kSyn);
 
+  uint32_t refused_count = 0;  // of the screened SYNs
+  if (refused != nullptr) {
+    refused->visit_packets([&](uint32_t index) {
+      if (screenings[index] == Screening::kUnscreened) return;
+      screenings[index] = Screening::kShed;
+      ++refused_count;
+    });
+  }
+
   // Their buckets load while the other SYNs are decided.
   IndexList candidates;
   candidates.append_matches(job, Screening::kMaybeProven);
@@ -59,9 +68,9 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
   IndexList unscreened;
   unscreened.append_matches(job, Screening::kUnscreened);
   IndexList kept;
-  kept.count =
-      shares.admit_selected_syns(queue, job.selection, packet_count - candidates.count - unscreened.count,
-                                 kept.append_matches(job, Screening::kSelected), now_ns);
+  kept.count = shares.admit_selected_syns(queue, job.selection,
+                                          packet_count - refused_count - candidates.count - unscreened.count,
+                                          kept.append_matches(job, Screening::kSelected), now_ns);
   const uint32_t selected_end = kept.count;
   const uint32_t unselected_count = kept.append_matches(job, Screening::kUnselected);
   kept.count -=
@@ -84,7 +93,8 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
       result.service_indexes[index] =
           job.services->find_service(syn.flow.destination, syn.flow.destination_port).index;
       result.probe_flags[index] = has_probe_window(syn.window) ? 1 : 0;
-      if (!admit_syn(index, syn.flow, syn.sequence)) continue;
+      if ((refused != nullptr && refused->has_packet(index)) || !admit_syn(index, syn.flow, syn.sequence))
+        continue;
     }
     kept.indexes[kept.count++] = index;
   }

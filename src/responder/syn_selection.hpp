@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "responder/filter_state.hpp"
+#include "responder/packet_mask.hpp"
 #include "responder/responder.hpp"
 
 namespace syntick {
@@ -18,8 +19,9 @@ SYNTICK_INLINE std::pair<Flow, uint32_t> load_plain_syn(const uint8_t* packet) {
 
 // Like Responder::process_batch(), but first sheds the SYNs that `state` does not admit. Their checksums and
 // options are not read, so that a shed SYN costs little. `keys` must not be empty.
+// SYNs in `refused`, which may be null, are shed without using the budget.
 void process_selected_packets(const Responder& responder, std::span<const PacketView> packets,
-                              const LiveKeys& keys, FilterState& state, QueueShedState& queue,
-                              uint64_t now_ns, BatchResult& result);
+                              const PacketMask* refused, const LiveKeys& keys, FilterState& state,
+                              QueueShedState& queue, uint64_t now_ns, BatchResult& result);
 
 }  // namespace syntick

@@ -13,7 +13,8 @@ void TrafficCounter::count_batch(const BatchResult& result, uint32_t packet_coun
       return remaining == 0;
     };
     const uint64_t syns = find_bytes(flags, kSyn, kSyn | kAck | kRst);
-    const uint64_t others = find_bytes(outcomes, Outcome::kOtherTraffic);
+    const uint64_t others =
+        find_bytes(outcomes, Outcome::kOtherTraffic) | find_bytes(outcomes, Outcome::kOtherPortLimited);
     if (count_kind(syns & ~others, TrafficKind::kSyn)) continue;
     count_kind(syns, TrafficKind::kOtherPort);
     // Without flags, a packet's TCP header was not read, unless that is the reason to drop it.

@@ -10,7 +10,7 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
-from support.daemons import FILTERS, SERVERS, UNPRIVILEGED_DAEMONS, Daemon, reload_node
+from support.daemons import FILTERS, SERVERS, Daemon, reload_node, select_daemons
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -20,12 +20,6 @@ SERVICES = [SERVICE, RANGE_SERVICE]
 LISTENING_PORTS = (443, 7000, 7001, 7002, 8000)
 FLOOD_RATE = 20_000
 CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK, CAP_DAC_READ_SEARCH = 12, 13, 14, 2
-
-
-def select_daemons(names):
-    marks = {"dpdk_filter": [pytest.mark.root, pytest.mark.dpdk]} | dict.fromkeys(UNPRIVILEGED_DAEMONS, ())
-    parameters = [pytest.param(name, marks=marks.get(name, pytest.mark.root)) for name in names]
-    return pytest.mark.parametrize("daemon", parameters, indirect=True)
 
 
 @pytest.fixture

@@ -4,6 +4,8 @@ import contextlib
 import signal
 import socket
 
+import pytest
+
 from harness.daemons import write_config
 from support.dpdk import SYNTICK_DPDK, TAP_INTERFACE, format_veth_port
 from support.frames import FILTER_INTERFACE, FilterLink, strip_padding
@@ -16,6 +18,12 @@ FILTERS = ("tunnel_filter", "xdp_filter", "dpdk_filter")
 SERVERS = ("simulated_server", "server")
 UNPRIVILEGED_DAEMONS = ("tunnel_filter", "simulated_server")
 PROGRAMS = {"simulated_server": SYNTICK_LAB, "dpdk_filter": SYNTICK_DPDK}
+
+
+def select_daemons(names):
+    marks = {"dpdk_filter": [pytest.mark.root, pytest.mark.dpdk]} | dict.fromkeys(UNPRIVILEGED_DAEMONS, ())
+    parameters = [pytest.param(name, marks=marks.get(name, pytest.mark.root)) for name in names]
+    return pytest.mark.parametrize("daemon", parameters, indirect=True)
 
 
 def reload_node(node):

@@ -43,7 +43,7 @@ class XdpTransport final : public FilterTransport {
   }
   std::string get_selecting_flag() const override { return "--interface"; }
   bool is_selected() const override { return !interface_.name.empty(); }
-  bool can_screen_segments() const override { return false; }
+  bool uses_filters() const override { return false; }
 
   std::shared_ptr<FilterState> create_state(const NodeConfig& config, const FilterPolicy& policy) override {
     interface_ = find_interface(interface_.name);

@@ -60,7 +60,7 @@ class Group {
   static SYNTICK_INLINE void expect_service(PacketView packet, const ServiceSet& services,
                                             ExpectedService& expected) {
     const uint32_t index = find_service(packet, services);
-    if (index == kMaxServices) return;
+    if (index >= kMaxServices) return;
     const Service& service = services.services[index];
     expected = {service.address, service.first_port, uint32_t{service.last_port} - service.first_port, index};
   }
@@ -117,6 +117,8 @@ class Group {
   friend class Screener;
 
   static constexpr uint32_t kAllLanes = (1U << Lanes::kCount) - 1;
+  static constexpr uint32_t kOtherPort = kMaxServices;
+  static constexpr uint32_t kOtherAddress = 2 * kMaxServices;
   // Bit n is set if the flags n have none of SYN, ACK and RST, or SYN with FIN or RST.
   static constexpr uint32_t kBadFlagValues = [] {
     const uint32_t with_syn = 1U << (kSyn | kFin) | 1U << (kSyn | kRst) | 1U << (kSyn | kFin | kRst);
@@ -164,11 +166,13 @@ class Group {
     return kIsIpv4 ? Address::load_ipv4(address) : Address::load_ipv6(address);
   }
 
-  // kMaxServices for none. An IPv4-mapped destination must not match an IPv4 service.
+  // The index, plus kOtherPort for another port of a service's address, or else kOtherAddress. An IPv4-mapped
+  // destination must not match an IPv4 service.
   static SYNTICK_INLINE uint32_t find_service(PacketView packet, const ServiceSet& services) {
     const Address destination = load_address(packet, kAddressIndex + kAddressWords);
     const ServiceMatch match = services.find_service(destination, load_be16(packet.data + 4 * kTcpIndex + 2));
-    return match.is_service && destination.is_ipv4() == kIsIpv4 ? match.index : kMaxServices;
+    if (!match.has_address || destination.is_ipv4() != kIsIpv4) return kOtherAddress;
+    return match.index + (match.is_service ? 0 : kOtherPort);
   }
 
   // Called last and not inlined, or the compiler spills the packets' words and pointers on the usual path.
@@ -180,7 +184,9 @@ class Group {
       for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
         indexes[lane] = find_service(packets[lane], services);
       service_index = __builtin_bit_cast(Word, indexes) % kMaxServices;
-      outcome = __builtin_bit_cast(Word, indexes) == kMaxServices ? to_word(kUndecided) : outcome;
+      const Word other_outcome = outcome == to_word(kUndecided) ? outcome : to_word(Outcome::kOtherTraffic);
+      outcome = __builtin_bit_cast(Word, indexes) >= kOtherPort ? other_outcome : outcome;
+      outcome = __builtin_bit_cast(Word, indexes) == kOtherAddress ? to_word(kUndecided) : outcome;
       expect_service(packets[__builtin_ctz(unexpected_lanes)], services, expected);
     }
     for (; suspect_lanes != 0; suspect_lanes &= suspect_lanes - 1) {

@@ -13,9 +13,9 @@ namespace syntick {
 inline constexpr uint32_t kMaxReplySize = 128;
 // Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
 inline constexpr uint32_t kPacketReadSize = 128;
-// Lanes decide unfragmented TCP packets of one address family that go to a service and have a minimal IP
-// header. All other packets get this outcome, for the general parser to replace.
-inline constexpr Outcome kUndecided = Outcome::kOtherTraffic;
+// Lanes decide unfragmented TCP packets of one address family that go to a service's address and have a
+// minimal IP header. All other packets get this outcome, for the general parser to replace.
+inline constexpr Outcome kUndecided = Outcome::kFragment;
 inline constexpr uint32_t kMaxChunkSize = 64;
 
 struct KeyedHash;

@@ -147,7 +147,7 @@ class Pipeline {
                                     ? PacketGroup::to_word(Outcome::kBadOptions)
                                     : outcome;
       const Word scanned = values[index] >> 24 != 0 ? if_malformed : with_options;
-      outcome = outcome == PacketGroup::to_word(kUndecided) ? outcome : scanned;
+      outcome = outcome == PacketGroup::to_word(Outcome::kOtherTraffic) ? outcome : scanned;
     }
   }
 

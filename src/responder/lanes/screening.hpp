@@ -117,7 +117,7 @@ class Screener {
       const uint32_t service_index = packet.data[0] >> 4 == 4 ? Ipv4::find_service(packet, services)
                                                               : Ipv6::find_service(packet, services);
       job_.service_indexes[index] = static_cast<uint8_t>(service_index);
-      if (service_index == kMaxServices)
+      if (service_index >= kMaxServices)
         groups_[first / Lanes::kCount].screening[index - first] =
             static_cast<uint32_t>(Screening::kUnscreened);
     }
