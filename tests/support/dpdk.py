@@ -22,9 +22,9 @@ def format_veth_port(interface):
     return f"net_af_packet0,iface={interface},framecnt=2048"
 
 
-def format_memif_port(socket_path):
+def format_memif_port(socket_path, ring_size=RING_SIZE):
     return (f"net_memif0,role=client,socket={socket_path},socket-abstract=no,mac={FILTER_MAC},"
-            f"rsize={RING_SIZE.bit_length() - 1},zero-copy=yes")
+            f"rsize={ring_size.bit_length() - 1},zero-copy=yes")
 
 
 def make_frame(packet, tags=b"", is_returned=False):
@@ -41,10 +41,10 @@ class MemifRouter(contextlib.ExitStack):
         self.server = self.enter_context(contextlib.closing(MemifServer(socket_path, TIMEOUT_S)))
         self.callback(nodes.stop_nodes)
 
-    def make_command(self, *arguments, services=NodeLauncher.SERVICES):
-        return [SYNTICK_DPDK, "filter", "--keyring", self._keyring_path, "--ring-size", RING_SIZE,
+    def make_command(self, *arguments, services=NodeLauncher.SERVICES, ring_size=RING_SIZE):
+        return [SYNTICK_DPDK, "filter", "--keyring", self._keyring_path, "--ring-size", ring_size,
                 "--admin-listen", f"{get_own_loopback_address()}:0",
-                "--dpdk-port", format_memif_port(self._socket_path),
+                "--dpdk-port", format_memif_port(self._socket_path, ring_size),
                 *format_service_flags(services), *arguments]
 
     def start_filter(self, *arguments, wait_for_ready=True, **options):

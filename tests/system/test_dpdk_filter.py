@@ -173,6 +173,39 @@ def test_every_queue_answers_syns_and_returns_segments(router, flag, steering, q
         assert parse_packet(reply[14:])[TCP].flags == "SA"
 
 
+def number_frames(packet, count):
+    """Frames of an IPv4 `packet` with sequence number 0. Theirs ascend, and keep the checksum valid."""
+    frame = make_frame(packet)
+    return [frame[:38] + struct.pack("!HH", index, 0xffff - index) + frame[42:] for index in range(count)]
+
+
+def test_another_worker_answers_a_backlog_of_syns_once_and_takes_no_segment(router):
+    ring_size = 16384
+    node = router.start_filter("--workers=2", ring_size=ring_size)
+    syn = IP(src=CLIENT_IPV4, dst="192.0.2.1") / TCP(dport=443, seq=0, options=[("MSS", 1460)])
+    syns = number_frames(syn, ring_size - 64)
+
+    def has_second_worker_answered():
+        router.send_frames(0, syns)
+        replies = [[], []]
+
+        def read_replies():
+            for frames, ring in zip(replies, router.server.rings_from_client):
+                frames.extend(ring.read_frames())
+            return sum(map(len, replies)) >= len(syns)
+
+        wait_until(read_replies, "every reply")
+        assert sorted(int.from_bytes(reply[42:46], "big") - 1 for frames in replies for reply in frames) == [
+            int.from_bytes(frame[38:42], "big") for frame in syns]
+        return bool(replies[1])
+
+    wait_until(has_second_worker_answered, "a reply from the second worker")
+    stolen_count = node.get_counters()["stolen_frames"]
+    segments = number_frames(make_segment(IPV4_SERVICE, sequence=0), ring_size - 64)
+    assert [frame[12:] for frame in router.exchange_frames(2, segments)] == [frame[12:] for frame in segments]
+    assert node.get_counters()["stolen_frames"] == stolen_count > 0
+
+
 def resolve_host_address(router):
     request = Ether(src=ROUTER_MAC, dst="ff:ff:ff:ff:ff:ff") / ARP(hwsrc=ROUTER_MAC, psrc=ROUTER_ADDRESS,
                                                                    pdst=HOST_ADDRESS)
@@ -319,8 +352,9 @@ def test_the_host_check_names_a_missing_card_and_cpu(tmp_path, keyring_path):
 @pytest.mark.parametrize("port, flags, expected_code, expected_text", [
     ("net_absent0", [], 1, "install the port's librte-net-* package"),
     (format_memif_port("{directory}/absent"), [], 1, "start the memif server first"),
-    (format_memif_port("{directory}/absent"), ["--mtu=9000"], 2, "lower mtu")],
-    ids=["driver", "server", "mtu"])
+    (format_memif_port("{directory}/absent"), ["--mtu=9000"], 2, "lower mtu"),
+    (format_memif_port("{directory}/absent"), ["--workers=32", "--ring-size=16384"], 2, "lower workers")],
+    ids=["driver", "server", "mtu", "memory"])
 def test_a_port_that_cannot_start_names_the_fix(tmp_path_factory, keyring_path, port, flags, expected_code,
                                                 expected_text):
     port = port.format(directory=tmp_path_factory.mktemp("m"))

@@ -18,18 +18,18 @@ void run_reflector(const std::string& device, int cpu, uint16_t ring_size) {
                           .ring_size = ring_size,
                           .held_frame_count = DpdkWorker::kMaxHeldFrameCount};
   initialize_eal(eal, config.get_memory_size());
-  const DpdkPort port(eal.device.get_name(), config);
+  DpdkPort port(eal.device.get_name(), config);
   std::jthread([&] {
     register_eal_thread(cpu);
     FrameQueue queue(port, {0, QueueRole::kSyns});
     PrefetchQueue prefetches;
     IdlePolicy idle_policy;
     for (const int64_t end_ns = get_monotonic_ns() + kMaxDurationNs;;) {
-      FrameQueue::Batch& batch = queue.receive_batch(prefetches);
+      const int64_t now_ns = get_monotonic_ns();
+      FrameQueue::Batch& batch = queue.receive_batch(now_ns, prefetches);
       const std::span frames(batch.frames, batch.count);
       idle_policy.count_frames(frames.size());
       if (frames.empty()) {
-        const int64_t now_ns = get_monotonic_ns();
         if (now_ns > end_ns) return;
         std::this_thread::sleep_for(std::chrono::nanoseconds(idle_policy.get_sleep_ns(now_ns)));
         continue;

@@ -13,6 +13,7 @@
 
 #include <fmt/format.h>
 
+#include "base/errors.hpp"
 #include "base/huge_pages.hpp"
 #include "base/system_call.hpp"
 #include "packet/ethernet.hpp"
@@ -21,9 +22,14 @@ namespace syntick {
 namespace {
 
 constexpr uint32_t kPageSize = 4096;
+constexpr uint64_t kMaxMemifSizeMib = 4096;  // a descriptor's offset has 32 bits
 constexpr uint32_t kCacheSize = RTE_MEMPOOL_CACHE_MAX_SIZE;
-// Two threads use a pool, and a cache holds up to twice its nominal size.
+// Two threads use a queue, and a cache holds up to twice its nominal size.
 constexpr uint32_t kCachedFrameCount = 4 * kCacheSize;
+
+uint32_t count_buffers(const PoolConfig& config) {
+  return (config.frame_count + kCachedFrameCount) * config.queue_count;
+}
 
 uint32_t get_buffer_size(uint32_t mtu) {
   // Otherwise a driver chains mbufs: ixgbe needs room for two more tags, and e1000e a power of 2.
@@ -71,11 +77,15 @@ std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t po
   if (config.needs_hugepages()) {
     arguments.emplace_back("--in-memory");  // needs no hugetlbfs mount, and leaves no file after a crash
   } else {
-    const uint64_t size_mib = (kBaseMemorySize + pool_size) >> 20;
-    // The IOMMU of a card would pin the added memory.
-    arguments.insert(arguments.end(),
-                     {"--no-huge", "--no-shconf", "-m",
-                      std::to_string(config.device.is_virtual() ? align_memory_size(size_mib) : size_mib)});
+    uint64_t size_mib = (kBaseMemorySize + pool_size) >> 20;
+    if (config.device.is_virtual())
+      size_mib = align_memory_size(size_mib);  // a card's IOMMU would pin it all
+    if (config.device.text.starts_with("net_memif") && size_mib > kMaxMemifSizeMib) {
+      throw InputError(
+          fmt::format("the rings need {} MiB, but memif can address only {}; lower workers or ring_size",
+                      size_mib, kMaxMemifSizeMib));
+    }
+    arguments.insert(arguments.end(), {"--no-huge", "--no-shconf", "-m", std::to_string(size_mib)});
   }
   arguments.insert(arguments.end(), config.extra_options.begin(), config.extra_options.end());
   return arguments;
@@ -86,8 +96,8 @@ std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t po
 // (journal/dpdk-transport.md).
 rte_mempool* create_packed_pool(const std::string& name, const PoolConfig& config) {
   rte_mempool* pool = rte_mempool_create_empty(
-      name.c_str(), config.frame_count + kCachedFrameCount, sizeof(rte_mbuf) + get_buffer_size(config.mtu),
-      kCacheSize, sizeof(rte_pktmbuf_pool_private), SOCKET_ID_ANY, RTE_MEMPOOL_F_NO_IOVA_CONTIG);
+      name.c_str(), count_buffers(config), sizeof(rte_mbuf) + get_buffer_size(config.mtu), kCacheSize,
+      sizeof(rte_pktmbuf_pool_private), SOCKET_ID_ANY, RTE_MEMPOOL_F_NO_IOVA_CONTIG);
   if (pool == nullptr) return nullptr;
   rte_pktmbuf_pool_init(pool, nullptr);
   const size_t size = size_t{pool->size + 1} * (pool->header_size + pool->elt_size + pool->trailer_size);
@@ -137,16 +147,15 @@ void register_eal_thread(int cpu) {
 uint64_t get_pool_size(const PoolConfig& config) {
   constexpr uint32_t kMaxOverhead = 384;  // the object's header, its padding, and its entry in the ring
   constexpr uint64_t kCachesSize = RTE_MAX_LCORE * sizeof(rte_mempool_cache);
-  return kCachesSize + uint64_t{config.frame_count + kCachedFrameCount} *
-                           (sizeof(rte_mbuf) + get_buffer_size(config.mtu) + kMaxOverhead);
+  return kCachesSize +
+         uint64_t{count_buffers(config)} * (sizeof(rte_mbuf) + get_buffer_size(config.mtu) + kMaxOverhead);
 }
 
 rte_mempool* create_pool(const std::string& name, const PoolConfig& config, int numa_node) {
   const bool has_hugepages = rte_eal_has_hugepages() != 0;
-  rte_mempool* pool = has_hugepages
-                          ? rte_pktmbuf_pool_create(name.c_str(), config.frame_count + kCachedFrameCount,
-                                                    kCacheSize, 0, get_buffer_size(config.mtu), numa_node)
-                          : create_packed_pool(name, config);
+  rte_mempool* pool = has_hugepages ? rte_pktmbuf_pool_create(name.c_str(), count_buffers(config), kCacheSize,
+                                                              0, get_buffer_size(config.mtu), numa_node)
+                                    : create_packed_pool(name, config);
   if (pool != nullptr) return pool;
   throw std::runtime_error(
       fmt::format("cannot allocate {} MiB for the mempool {}: {}; {}lower workers or ring_size",

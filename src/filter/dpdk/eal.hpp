@@ -42,6 +42,7 @@ void register_eal_thread(int cpu);
 struct PoolConfig {
   uint32_t frame_count = 0;  // in use at a time; the pool adds what the caches hold
   uint32_t mtu = 0;          // each frame fits one mbuf
+  uint32_t queue_count = 1;  // that share the pool, each with `frame_count`
 };
 
 uint64_t get_pool_size(const PoolConfig& config);

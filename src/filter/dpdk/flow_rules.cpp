@@ -40,7 +40,7 @@ bool FlowRules::are_supported(uint16_t port_id) {
 
 FlowRules::FlowRules(uint16_t port_id, const QueueLayout& layout) : port_id_(port_id), layout_(layout) {
   const auto add_rule = [this](const std::string& name, std::vector<rte_flow_item> pattern, QueueRole role) {
-    fixed_rules_[name] = create_rule(name, std::move(pattern), role);
+    return (fixed_rules_[name] = create_rule(name, std::move(pattern), role)) != nullptr;
   };
   const rte_flow_item ethernet = make_item(RTE_FLOW_ITEM_TYPE_ETH);
 
@@ -58,8 +58,10 @@ FlowRules::FlowRules(uint16_t port_id, const QueueLayout& layout) : port_id_(por
   rte_flow_item_tcp syn_mask{};
   syn_mask.hdr.tcp_flags = RTE_TCP_SYN_FLAG;
   const rte_flow_item segment = make_item(RTE_FLOW_ITEM_TYPE_TCP, &no_flags, &syn_mask);
-  add_rule("IPv4 segments", {ethernet, make_item(RTE_FLOW_ITEM_TYPE_IPV4), segment}, QueueRole::kSegments);
-  add_rule("IPv6 segments", {ethernet, make_item(RTE_FLOW_ITEM_TYPE_IPV6), segment}, QueueRole::kSegments);
+  has_segment_rules_ = add_rule("IPv4 segments", {ethernet, make_item(RTE_FLOW_ITEM_TYPE_IPV4), segment},
+                                QueueRole::kSegments);
+  has_segment_rules_ &= add_rule("IPv6 segments", {ethernet, make_item(RTE_FLOW_ITEM_TYPE_IPV6), segment},
+                                 QueueRole::kSegments);
 }
 
 FlowRules::~FlowRules() {

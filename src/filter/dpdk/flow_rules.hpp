@@ -29,6 +29,7 @@ class FlowRules {
   // would let a flood for a service choose that queue.
   void set_host_addresses(const std::vector<Address>& addresses);
 
+  bool has_segment_rules() const { return has_segment_rules_; }
   // The rules' names. Thread-safe.
   std::vector<std::string> list_rules(bool is_accepted) const;
 
@@ -40,6 +41,7 @@ class FlowRules {
 
   uint16_t port_id_;
   QueueLayout layout_;
+  bool has_segment_rules_ = false;  // for both families
   mutable std::mutex mutex_;
   Rules fixed_rules_;
   Rules host_rules_;

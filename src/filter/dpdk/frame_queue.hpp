@@ -1,5 +1,6 @@
 // A receive queue and the transmit queue of the same index. It receives one batch ahead, so that a worker can
-// prefetch that batch while it processes the current one (journal/dpdk-speed.md).
+// prefetch that batch while it processes the current one (journal/dpdk-speed.md). A batch of SYNs that has
+// room is filled from the other workers' overdue rings.
 #pragma once
 
 #include <rte_ethdev.h>
@@ -7,9 +8,10 @@
 #include <tmmintrin.h>
 
 #include <span>
+#include <vector>
 
 #include "filter/dpdk/port.hpp"
-#include "filter/dpdk/refill_log.hpp"
+#include "responder/lanes/prefetch_queue.hpp"
 
 namespace syntick {
 
@@ -24,7 +26,7 @@ inline void address_to_sender(uint8_t* frame) {
 
 class FrameQueue {
  public:
-  static constexpr uint32_t kBatchSize = 256;
+  static constexpr uint32_t kBatchSize = ReceiveRing::kMaxBurstSize;
   static constexpr uint32_t kMaxHeldFrameCount = 2 * kBatchSize;
 
   struct Batch {
@@ -32,16 +34,14 @@ class FrameQueue {
     // What follows each frame's first kEthernetHeaderSize bytes. A runt's size is negative.
     PacketView payloads[kBatchSize + PrefetchQueue::kStepSize];
     uint32_t count = 0;
+    uint32_t stolen_count = 0;
   };
 
-  FrameQueue(const DpdkPort& port, PortQueue queue)
-      : port_id_(port.get_id()),
-        queue_(queue),
-        refill_log_(port.get_pool(queue.index), port.get_receive_ring_size(), kBatchSize) {}
+  FrameQueue(DpdkPort& port, PortQueue queue);
 
   // The caller owns the frames, and may change the batch until the next call. Its last payload repeats up to
   // a multiple of PrefetchQueue::kStepSize. Sets `prefetches` to the memory that the next batches will need.
-  Batch& receive_batch(PrefetchQueue& prefetches);
+  Batch& receive_batch(int64_t now_ns, PrefetchQueue& prefetches);
   // Finishes `prefetches`. Frees the frames for which the ring has no room, and returns their number.
   uint32_t transmit_frames(std::span<rte_mbuf*> frames, PrefetchQueue& prefetches);
 
@@ -49,13 +49,18 @@ class FrameQueue {
 
  private:
   void fill_batch(Batch& batch, PrefetchQueue& prefetches);
+  uint32_t steal_frames(std::span<rte_mbuf*> frames);
 
   uint16_t port_id_;
   PortQueue queue_;
-  RefillLog refill_log_;
+  ReceiveRing* ring_;
+  std::vector<ReceiveRing*> other_rings_;  // to steal from
+  size_t victim_index_ = 0;
+  int64_t now_ns_ = 0;
+  int64_t next_steal_ns_ = 0;
   uint32_t next_index_ = 0;  // in `batches_`
   Batch batches_[2]{};
-  const void* prefetch_addresses_[kBatchSize + PrefetchQueue::kStepSize]{};
+  const void* predicted_buffers_[ReceiveRing::kMaxRefillCount + PrefetchQueue::kStepSize]{};
 };
 
 }  // namespace syntick

@@ -79,17 +79,22 @@ void DpdkPort::start_queues() {
     settings.rx_adv_conf.rss_conf.rss_hf = hash_types;
   }
   check_dpdk_result(rte_eth_dev_configure(id_, queue_count, queue_count, &settings), "configure " + name_);
-  receive_ring_size_ = config_.ring_size;
+  uint16_t receive_size = config_.ring_size;
   uint16_t transmit_size = config_.ring_size;
-  check_dpdk_result(rte_eth_dev_adjust_nb_rx_tx_desc(id_, &receive_ring_size_, &transmit_size),
+  check_dpdk_result(rte_eth_dev_adjust_nb_rx_tx_desc(id_, &receive_size, &transmit_size),
                     "adjust the ring sizes of " + name_);
   const int numa_node = rte_eal_has_hugepages() != 0 ? rte_eth_dev_socket_id(id_) : SOCKET_ID_ANY;
+  // The SYN queues share a mempool, because any worker may receive and transmit their frames.
+  const uint16_t syn_queue_count = config_.layout.worker_count;
+  if (pools_.empty())
+    pools_.assign(syn_queue_count, create_pool("syns", config_.get_pool_config(syn_queue_count), numa_node));
+  receive_rings_.clear();
   for (uint16_t index = 0; index < queue_count; ++index) {
     if (index == pools_.size())
       pools_.push_back(create_pool(fmt::format("queue-{}", index), config_.get_pool_config(), numa_node));
-    check_dpdk_result(
-        rte_eth_rx_queue_setup(id_, index, receive_ring_size_, numa_node, nullptr, pools_[index]),
-        "set up a receive queue of " + name_);
+    receive_rings_.emplace_back(id_, index, pools_[index], receive_size);
+    check_dpdk_result(rte_eth_rx_queue_setup(id_, index, receive_size, numa_node, nullptr, pools_[index]),
+                      "set up a receive queue of " + name_);
     check_dpdk_result(rte_eth_tx_queue_setup(id_, index, transmit_size, numa_node, nullptr),
                       "set up a transmit queue of " + name_);
   }

@@ -3,6 +3,7 @@
 
 #include <rte_ethdev.h>
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "filter/dpdk/eal.hpp"
 #include "filter/dpdk/flow_rules.hpp"
 #include "filter/dpdk/queue_layout.hpp"
+#include "filter/dpdk/receive_ring.hpp"
 #include "packet/ethernet.hpp"
 
 namespace syntick {
@@ -20,8 +22,9 @@ struct PortConfig {
   uint32_t mtu = RTE_ETHER_MTU;
   uint32_t held_frame_count = 0;  // that the application may hold, for each queue
 
-  // Each queue has its own mempool.
-  PoolConfig get_pool_config() const { return {2U * ring_size + held_frame_count, mtu}; }
+  PoolConfig get_pool_config(uint32_t queue_count = 1) const {
+    return {2U * ring_size + held_frame_count, mtu, queue_count};
+  }
   uint64_t get_memory_size() const { return layout.get_queue_count() * get_pool_size(get_pool_config()); }
 };
 
@@ -36,8 +39,11 @@ class DpdkPort {
   uint16_t get_id() const { return id_; }
   const QueueLayout& get_layout() const { return config_.layout; }
   uint32_t get_mtu() const { return config_.mtu; }
-  uint16_t get_receive_ring_size() const { return receive_ring_size_; }
-  rte_mempool* get_pool(uint16_t queue_index) const { return pools_.at(queue_index); }
+  ReceiveRing& get_receive_ring(uint16_t queue_index) { return receive_rings_.at(queue_index); }
+  // True if no session's segment arrives on a queue for SYNs.
+  bool has_segment_queues() const {
+    return config_.layout.is_steered && (!flow_rules_ || flow_rules_->has_segment_rules());
+  }
   std::string get_driver_name() const { return device_.driver_name; }
   // Null if the layout is not steered, or if a memif peer steers.
   FlowRules* get_flow_rules() { return flow_rules_ ? &*flow_rules_ : nullptr; }
@@ -55,9 +61,9 @@ class DpdkPort {
   std::string name_;
   PortConfig config_;
   uint16_t id_ = 0;
-  uint16_t receive_ring_size_ = 0;
   rte_eth_dev_info device_{};
-  std::vector<rte_mempool*> pools_;
+  std::vector<rte_mempool*> pools_;  // of each queue
+  std::deque<ReceiveRing> receive_rings_;
   std::optional<FlowRules> flow_rules_;
 };
 

@@ -68,6 +68,8 @@ class DpdkTransport final : public FilterTransport {
     node.add_status_section("dpdk", [this] { return describe_transport(); });
     add_metric(node, "received_frames", "Frames taken from the port.", &DpdkCounters::received_frames);
     add_metric(node, "batches", "Batches of received frames.", &DpdkCounters::batches);
+    add_metric(node, "stolen_frames", "Frames that a worker took from another's ring.",
+               &DpdkCounters::stolen_frames);
     add_metric(node, "transmit_drops", "Frames lost to a full transmit ring.", &DpdkCounters::transmit_drops);
     add_metric(node, "host_frames", "Frames passed to the host's kernel.", &DpdkCounters::host_frames);
     add_metric(node, "host_drops", "Frames for the host that were dropped.", &DpdkCounters::host_drops);

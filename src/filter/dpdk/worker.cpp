@@ -1,5 +1,7 @@
 #include "filter/dpdk/worker.hpp"
 
+#include <rte_pause.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -14,6 +16,7 @@
 namespace syntick {
 namespace {
 
+constexpr int kPauseCount = 16;  // between empty polls
 // In the passes before and after the lanes.
 constexpr uint32_t kFramesPerPrefetchStep = 16;
 
@@ -95,8 +98,7 @@ struct DpdkWorker::Batch {
   uint32_t dropped_count = 0;
 };
 
-DpdkWorker::DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys,
-                       HostLink* host_link)
+DpdkWorker::DpdkWorker(uint16_t index, DpdkPort& port, Filter& filter, KeyReader keys, HostLink* host_link)
     : index_(index),
       mac_address_(port.get_mac_address()),
       filter_(filter),
@@ -109,28 +111,33 @@ DpdkWorker::DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, Key
 void DpdkWorker::run_loop(WorkerContext& context) {
   IdlePolicy idle_policy;
   while (context.continue_running()) {
+    const int64_t now_ns = get_monotonic_ns();
     uint32_t frame_count = transmit_host_frames();
     uint32_t syn_count = 0;  // the last queue is the SYNs'
-    for (FrameQueue& queue : queues_) frame_count += syn_count = serve_queue(queue);
+    for (FrameQueue& queue : queues_) frame_count += syn_count = serve_queue(queue, now_ns);
     // A batch has a fixed cost, so a busy worker lets a trickle on its other queues gather for one more.
     if (syn_count > kBatchSize / 2 && frame_count - syn_count < kBatchSize / 8)
-      frame_count += serve_queue(queues_.back());
+      frame_count += serve_queue(queues_.back(), get_monotonic_ns());
     if (frame_count != 0) {
       idle_policy.count_frames(frame_count);
-    } else if (const int64_t sleep_ns = idle_policy.get_sleep_ns(get_monotonic_ns()); sleep_ns != 0) {
+    } else if (const int64_t sleep_ns = idle_policy.get_sleep_ns(now_ns); sleep_ns == 0) {
+      // Leaves the core to its other hardware thread.
+      for (int count = 0; count < kPauseCount; ++count) rte_pause();
+    } else {
       context.wait_for_input(std::span<const int>(), sleep_ns);
     }
   }
 }
 
-uint32_t DpdkWorker::serve_queue(FrameQueue& queue) {
-  FrameQueue::Batch& received = queue.receive_batch(prefetch_queue_);
+uint32_t DpdkWorker::serve_queue(FrameQueue& queue, int64_t now_ns) {
+  FrameQueue::Batch& received = queue.receive_batch(now_ns, prefetch_queue_);
   const uint32_t count = received.count;
   if (count == 0) return 0;
   counters_.received_frames.add(count);
   counters_.batches.add();
+  counters_.stolen_frames.add(received.stolen_count);
   // A full ring drops SYNs for free, whereas shedding one costs half of answering it.
-  filter_.update_load(get_monotonic_ns(), {});
+  filter_.update_load(now_ns, {});
   const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
   Batch batch(received);
   sort_frames(batch);

@@ -1,5 +1,5 @@
-// One filter worker on some queues of a DPDK port. Never allocates or locks, and makes a system call only to
-// sleep.
+// One filter worker on some queues of a DPDK port. Never allocates or waits for a lock, and makes a system
+// call only to sleep.
 #pragma once
 
 #include <span>
@@ -17,6 +17,7 @@ namespace syntick {
 struct DpdkCounters {
   Counter received_frames;
   Counter batches;
+  Counter stolen_frames;
   Counter transmit_drops;
   Counter host_frames;
   Counter host_drops;
@@ -24,11 +25,11 @@ struct DpdkCounters {
 
 class alignas(64) DpdkWorker {
  public:
-  // Of one queue's mempool.
+  // For each queue.
   static constexpr uint32_t kMaxHeldFrameCount = FrameQueue::kMaxHeldFrameCount + HostLink::kRingSize;
 
   // Without `host_link`, frames for the host are dropped.
-  DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys, HostLink* host_link);
+  DpdkWorker(uint16_t index, DpdkPort& port, Filter& filter, KeyReader keys, HostLink* host_link);
 
   // Returns when the node stops.
   void run_loop(WorkerContext& context);
@@ -41,7 +42,7 @@ class alignas(64) DpdkWorker {
   struct Batch;
 
   // Both return the number of frames.
-  uint32_t serve_queue(FrameQueue& queue);
+  uint32_t serve_queue(FrameQueue& queue, int64_t now_ns);
   uint32_t transmit_host_frames();
   void sort_frames(Batch& batch);
   // False unless `frame` has an IP packet for the port's MAC address.

@@ -10,21 +10,22 @@ struct PrefetchQueue {
   // A list must be readable up to the next multiple of this.
   static constexpr uint32_t kStepSize = 4;
 
-  struct AddressList {
-    const void* const* next = nullptr;
-    const void* const* end = nullptr;
+  template <class Entry>
+  struct List {
+    const Entry* next = nullptr;
+    const Entry* end = nullptr;
   };
 
-  AddressList frames;   // two cache lines hold the headers of a SYN and of its reply
-  AddressList buffers;  // the transport's own two lines for each frame
+  List<PacketView> frames;    // two cache lines hold the headers of a SYN and of its reply
+  List<const void*> buffers;  // the transport's own two lines for each frame
 
   template <bool kHasSecondFrameLine = true>
   SYNTICK_INLINE void prefetch_step() {
-    if (const void* const* next = frames.next; next < frames.end) {
+    if (const PacketView* next = frames.next; next < frames.end) {
       SYNTICK_UNROLL
       for (uint32_t index = 0; index < kStepSize; ++index) {
-        asm volatile("prefetchw (%0)" : : "r"(next[index]));
-        if constexpr (kHasSecondFrameLine) asm volatile("prefetchw 64(%0)" : : "r"(next[index]));
+        asm volatile("prefetchw (%0)" : : "r"(next[index].data));
+        if constexpr (kHasSecondFrameLine) asm volatile("prefetchw 64(%0)" : : "r"(next[index].data));
       }
       frames.next = next + kStepSize;
     }
