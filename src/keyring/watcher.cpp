@@ -9,6 +9,8 @@ namespace syntick {
 namespace {
 
 constexpr int kReadIntervalMs = 1000;
+// A new node enters the path only with its keyring, and looking for a file costs nobody else anything.
+constexpr int kFirstFileReadIntervalMs = 100;
 constexpr int kClockIntervalMs = 100;
 // Longer than the timeout of an HTTPS source. Counted in ticks, so that a pause of the process is no stall.
 constexpr int kMaxReadTickCount = 6000 / kClockIntervalMs;
@@ -55,7 +57,8 @@ void KeyringWatcher::update_state(Update update) {
   if (state_.get_keyring()) status_keys_ = derive_status_keys(*state_.get_keyring());
 }
 
-KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode) {
+KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode)
+    : is_source_remote_(options.location.starts_with("https://")) {
   source_state_->source = open_keyring_source(options);
   if (start_mode == kStartNow) start_threads();
 }
@@ -117,7 +120,8 @@ std::vector<BaseKey> KeyringWatcher::list_valid_keys() {
 void KeyringWatcher::run_source_loop(const std::stop_token& stop_token) {
   while (read_source(stop_token) && !stop_token.stop_requested()) {
     log_keyring_changes();
-    if (!wait_for_event(read_event_, kReadIntervalMs, stop_token)) return;
+    const int interval_ms = is_source_remote_ || is_ready() ? kReadIntervalMs : kFirstFileReadIntervalMs;
+    if (!wait_for_event(read_event_, interval_ms, stop_token)) return;
   }
 }
 

@@ -72,6 +72,7 @@ class KeyringWatcher {
 
   SharedSchedule shared_schedule_;
   const std::shared_ptr<SourceState> source_state_ = std::make_shared<SourceState>();
+  const bool is_source_remote_;
   mutable std::mutex mutex_;
   KeyringState state_;
   Listener listener_;

@@ -54,6 +54,10 @@ void Announcer::run(WorkerContext& context) {
       log_info("{}", was_draining ? "draining" : "resumed");
       next_update_ms = now_ms;
     }
+    if (first_listener_time_ms_ && !is_prepared_) {
+      update_preparation(now_ms);
+      if (is_prepared_) next_update_ms = now_ms;
+    }
     if (now_ms >= next_update_ms) {
       context.run_blocking([&] { update_host(was_draining, now_ms); });
       // Linux lists a large conntrack table slowly, and stalls a CPU's packets meanwhile.
