@@ -31,6 +31,10 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Take no new client and wait for the sessions to end, or end that drain. With *peer*, peers serve the new
 	clients. Without, they are refused.
 
+*server guard* *--config* _file_
+	Until the server has attached its programs, or until *server detach*, drop the resets with which Linux answers unknown
+	sessions of the services. *syntick-guard.service* runs it before the network starts.
+
 *filter announce* [*--restore*], *filter withdraw* [*--config* _file_]
 	Add or delete the filter's routes in its *announce_table*. *--restore* does nothing after a *withdraw*.
 

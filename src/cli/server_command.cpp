@@ -3,13 +3,17 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include <algorithm>
+
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "node/announcement_table.hpp"
 #include "node/daemon_command.hpp"
 #include "server/detach.hpp"
 #include "server/host/requirements.hpp"
+#include "server/loader/attachment.hpp"
 #include "server/routing/drain_command.hpp"
+#include "server/routing/reset_guard.hpp"
 #include "server/server.hpp"
 
 namespace syntick {
@@ -55,6 +59,7 @@ class ServerDaemon : public Daemon {
 
   void run() override { server::run_server(config_); }
   HostCheck check_host() override { return server::check_server_host(config_); }
+  const server::ServerConfig& get_config() const { return config_; }
 
  private:
   server::ServerConfig config_;
@@ -71,6 +76,7 @@ void run_detach(const DetachArguments& arguments) {
   const Interface interface = find_any_interface(arguments.interface_name);
   server::require_no_problems(server::check_capabilities());
   const bool is_attached = server::is_attached(interface);
+  if (!arguments.is_dry_run) server::delete_reset_guard();
   if (!is_attached || arguments.is_dry_run) {
     fmt::print("{}: {}\n", interface.name, is_attached ? "attached" : "not attached");
     return;
@@ -100,6 +106,30 @@ void add_detach_command(CLI::App& server) {
   detach.callback([arguments] { run_detach(*arguments); });
 }
 
+void run_guard(const std::string& config_path) {
+  ServerDaemon daemon;
+  OptionSet options;
+  daemon.declare_options(options);
+  options.load_file(config_path);
+  server::require_no_problems(server::check_capabilities());
+  const std::vector<Interface> interfaces = server::list_steered_interfaces();
+  if (std::ranges::all_of(daemon.get_config().interface_names, [&](const std::string& name) {
+        return std::ranges::count(interfaces, name, &Interface::name) != 0;
+      })) {
+    return fmt::print("not guarded: the programs are attached\n");
+  }
+  if (!server::add_reset_guard(daemon.get_config().node.services))
+    throw std::runtime_error("not guarded: the kernel has refused the nftables table; load nf_tables");
+  fmt::print("guarded until the programs are attached\n");
+}
+
+void add_guard_command(CLI::App& server) {
+  const auto config_path = std::make_shared<std::string>();
+  CLI::App& guard = *server.add_subcommand("guard", "Reset no unknown session until the server has started");
+  guard.add_option("--config", *config_path, "The server's TOML file")->type_name("FILE")->required();
+  guard.callback([config_path] { run_guard(*config_path); });
+}
+
 void add_drain_commands(CLI::App& server) {
   const auto timeout_s = std::make_shared<std::optional<double>>();
   CLI::App& drain = *server.add_subcommand("drain", "Take no new client, and wait for the sessions to end");
@@ -124,6 +154,7 @@ void add_server_command(CLI::App& app) {
                          std::make_shared<ServerDaemon>());
   add_detach_command(server);
   add_drain_commands(server);
+  add_guard_command(server);
 }
 
 }  // namespace syntick

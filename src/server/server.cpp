@@ -182,7 +182,9 @@ void run_server(ServerConfig& config) {
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader(), directory);
   injector.set_device_up();
-  node.add_worker("supervisor", [&](WorkerContext& context) { supervisor.run(context); });
+  node.add_worker("supervisor", [&](WorkerContext& context) {
+    supervisor.run(context, [&] { return !directory.awaits_first_feeds(); });
+  });
   node.add_worker("devices", [&](WorkerContext& context) { supervisor.follow_devices(context); });
   node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
   node.add_worker("stale-sockets",

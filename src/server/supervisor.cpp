@@ -1,9 +1,11 @@
 #include "server/supervisor.hpp"
 
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include "base/log.hpp"
 #include "base/services.hpp"
+#include "server/routing/reset_guard.hpp"
 
 namespace syntick::server {
 namespace {
@@ -51,7 +53,7 @@ void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
 
 std::optional<std::string> Supervisor::get_problem() const { return load_shared(problem_); }
 
-void Supervisor::run(WorkerContext& context) {
+void Supervisor::run(WorkerContext& context, const std::function<bool()>& knows_peer_sessions) {
   const auto is_detached = [&] { return std::atomic_ref(programs_.get_state().is_detached).load() != 0; };
   // Until the node has keys and routes, the interface keeps what it has: stock Linux, or the previous
   // program.
@@ -62,11 +64,25 @@ void Supervisor::run(WorkerContext& context) {
   repeat_check(context, std::array{host_check_event_.get_descriptor(), self_tests_.front().get_descriptor()},
                [&] {
                  if (is_detached()) return false;
+                 update_reset_guard(knows_peer_sessions());
                  for (const Interface& interface : interfaces_) require_same_interface(interface);
                  publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
                  return true;
                });
   if (is_detached()) log_info("detached from interface {}", format_interface_names());
+}
+
+// A new device gets the program only from the next process, so the guard must precede it.
+void Supervisor::update_reset_guard(bool knows_peer_sessions) try {
+  if (std::ranges::any_of(interfaces_, [](const Interface& interface) {
+        return if_nametoindex(interface.name.c_str()) != interface.index;
+      })) {
+    add_reset_guard(load_shared(config_)->services);
+  } else if (is_attached_ && knows_peer_sessions) {
+    delete_reset_guard();  // each time, because a saved ruleset may restore it
+  }
+} catch (const std::system_error& error) {
+  log_warning("{}", error.what());
 }
 
 void Supervisor::follow_devices(WorkerContext& context) {

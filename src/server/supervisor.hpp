@@ -26,8 +26,8 @@ class Supervisor {
 
   // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
   void set_config(std::shared_ptr<const ServiceConfig> config);
-  // Returns after `syntick server detach`.
-  void run(WorkerContext& context);
+  // Returns after `syntick server detach`. The reset guard stays until `knows_peer_sessions()`.
+  void run(WorkerContext& context, const std::function<bool()>& knows_peer_sessions);
   // For a second thread, which run() needs. It makes the calls that wait for the kernel's RTNL lock, so that
   // they delay no self-test.
   void follow_devices(WorkerContext& context);
@@ -54,6 +54,7 @@ class Supervisor {
     const std::scoped_lock lock(mutex_);
     return member;
   }
+  void update_reset_guard(bool knows_peer_sessions);
   void check_devices();
   Problems check_host(const LiveKeys& keys);
   void publish_listeners(const HostReport& report);

@@ -33,5 +33,9 @@ class DebianSystem:
         return self._machine.run_command("nsenter", "--target", self._process_id, "--mount", "--pid",
                                          *command, **options)
 
+    def shut_down(self):
+        self._machine.run_command("kill", "-KILL", self._process_id)  # which ends its PID namespace
+        wait_until(lambda: self.init.get_exit_code() is not None, "systemd's end", timeout_s=START_TIMEOUT_S)
+
     def install_file(self, path, text):
         self.run_command("install", "--group=syntick", "--mode=640", "/dev/stdin", path, standard_input=text)

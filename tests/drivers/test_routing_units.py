@@ -54,6 +54,20 @@ def install_server(root):
     shutil.copy(EXAMPLE_DIRECTORY / "router-rules", root / "etc/syntick")
 
 
+def check_guard_at_boot(guest, system, keyring_path):
+    """For a system that has booted with syntick-server enabled, and without a keyring."""
+    def get_time_us(unit, name):
+        return int(system.run_command("systemctl", "show", "-P", f"{name}TimestampMonotonic", unit))
+
+    def count_guard_tables():
+        return guest.run_command("nft", "list", "tables").count("syntick_guard")
+
+    assert 0 < get_time_us("syntick-guard", "ExecMainExit") < get_time_us("systemd-networkd", "ExecMainStart")
+    assert count_guard_tables() == 2
+    system.install_file("/run/syntick/keyring.toml", keyring_path.read_text())
+    wait_until(lambda: count_guard_tables() == 0, "the guard's removal", timeout_s=START_TIMEOUT_S)
+
+
 def test_a_server_enters_the_path_with_bird_and_frr_and_stays_across_a_restart_of_networkd(
         tmp_path, tmp_path_factory, keyring_path):
     def wait_for_server_count(count):
@@ -105,3 +119,8 @@ def test_a_server_enters_the_path_with_bird_and_frr_and_stays_across_a_restart_o
             session.close()
         system.run_command("syntick", "server", "drain")
         wait_for_server_count(0)
+
+        system.run_command("syntick", "server", "detach", "--force", "--interface", "eth0")
+        system.shut_down()
+        system = DebianSystem(guest, root, "multi-user.target")
+        check_guard_at_boot(guest, system, keyring_path)

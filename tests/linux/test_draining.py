@@ -17,7 +17,6 @@ from linux.fleet import write_bird_files
 from linux.router import start_bird
 from support.kernel_host import (SERVICE_PORT, SERVICES, Application, check_echo, close_listener,
                                  receive_exactly)
-from support.known_issues import parametrize_trigger
 from support.linux_clients import SAVE_SYN, ClientStream
 from support.peer_fleet import SERVICE_ADDRESSES, PeerFleet, check_sessions
 from support.processes import SYNTICK, run_syntick
@@ -302,21 +301,6 @@ def test_a_server_without_a_keyring_leaves_the_path_while_a_peer_takes_clients(c
     wait_until_announced(server, [])
     peer.run_syntick("server", "drain")
     wait_until_announced(server, timeout_s=KEYRING_TIMEOUT_S + TIMEOUT_S)
-
-
-@parametrize_trigger("is_before_daemon", ConnectionResetError, "R3: stock Linux has the service address")
-def test_a_booted_server_that_is_still_routed_resets_no_other_servers_session(create_fleet, is_before_daemon):
-    fleet = create_fleet(server_count=2)
-    booted, owner = fleet.servers
-    owner.start_daemon()
-    wait_until(owner.is_ready, "a ready server")
-    fleet.set_next_hops(owner)
-    sessions = fleet.open_sessions(2)
-    if not is_before_daemon:
-        booted.start_daemon()
-        fleet.wait_until_complete()
-    fleet.set_next_hops(booted)
-    check_sessions(sessions)
 
 
 def test_a_table_of_linux_is_refused():

@@ -41,7 +41,7 @@ def test_preset_disables_every_unit(prefix):
     preset = (prefix / "lib/systemd/system-preset/80-syntick.preset").read_text()
     pattern = re.search(r"^disable (\S+)$", preset, re.MULTILINE)[1]
     unit_paths = list(prefix.glob("lib/systemd/system/*.service"))
-    assert [path.match(pattern) for path in unit_paths] == [True] * 4
+    assert [path.match(pattern) for path in unit_paths] == [True] * 5
 
 
 def test_units_restart_after_every_failure(prefix):

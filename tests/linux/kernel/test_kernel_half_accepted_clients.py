@@ -55,22 +55,42 @@ def drain_server(testbed, _, nodes):
     wait_until(lambda: "draining" in process.read_log(), "the drain")
 
 
-@parametrize_trigger("has_filter", (ConnectionResetError, TimeoutError),
-                     "S17: a filter answers a SYN without the server's state")
-@pytest.mark.parametrize("refuse_clients", [fill_accept_queue, stop_application, ban_client, drain_server])
-def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, has_filter):
+REFUSALS = [fill_accept_queue, stop_application, drain_server, ban_client]
+S17 = pytest.mark.xfail(strict=True, raises=(ConnectionResetError, TimeoutError),
+                        reason="S17: a stateless answer precedes the host's rules")
+
+
+@pytest.mark.parametrize("mode, refuse_clients", [
+    *(("filter", refusal) for refusal in REFUSALS), *(("always", refusal) for refusal in REFUSALS[:-1]),
+    pytest.param("always", ban_client, marks=S17)])
+def test_client_is_served_or_refused_outright(testbed, nodes, mode, refuse_clients):
     listener = testbed.create_listener()
     testbed.start_syntick()
-    testbed.remove_filter()
+    if mode == "filter":
+        testbed.remove_filter()
     refuse_clients(testbed, listener, nodes)
-    if has_filter:
-        testbed.insert_filter()
+    is_answered = (mode, refuse_clients) == ("always", ban_client)
     try:
-        client = testbed.connect(SERVICE_IPV4, timeout_s=TIMEOUT_S if has_filter else 1)
+        client = testbed.connect(SERVICE_IPV4, timeout_s=TIMEOUT_S if is_answered else 1)
     except (ConnectionRefusedError, TimeoutError):
         return
     client.settimeout(RESPONSE_TIMEOUT_S)
     check_echo(client)
+
+
+@pytest.mark.parametrize("refuse_clients", REFUSALS)
+def test_filter_accepts_a_client_that_its_only_server_cannot_serve(testbed, nodes, refuse_clients):
+    """A limit: a filter cannot know which server the router will choose, nor that server's rules."""
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.remove_filter()
+    refuse_clients(testbed, listener, nodes)
+    testbed.insert_filter()
+    with contextlib.suppress(ConnectionResetError):  # which may come before connect() has returned
+        client = testbed.connect(SERVICE_IPV4)
+        client.settimeout(RESPONSE_TIMEOUT_S)
+        with pytest.raises(TimeoutError):
+            check_echo(client)
 
 
 @pytest.mark.parametrize("has_late_copy", [False, True], ids=["control", "has_late_copy"])
