@@ -102,6 +102,20 @@ SYNTICK_INLINE auto* find_value(MapType& map, const typename MapType::Key& key) 
   return call_helper<BPF_FUNC_map_lookup_elem, typename MapType::Value*>(&map, &key);
 }
 
+// The element of an array that has `index`. Linux 6.12's verifier demands a test for null all the same, so
+// that impossible case returns 0 from the enclosing BPF function. It must hold no socket at this point.
+template <class MapType>
+SYNTICK_INLINE auto& get_element(MapType& map, uint32_t index) {
+  auto* value = find_value(map, index);
+  asm volatile("if %0 != 0 goto +2; r0 = 0; exit" : "+r"(value));
+  return *value;
+}
+
+template <class MapType>
+SYNTICK_INLINE auto& get_singleton(MapType& map) {
+  return get_element(map, 0);
+}
+
 template <class MapType>
 SYNTICK_INLINE long update_value(MapType& map, const typename MapType::Key& key,
                                  const typename MapType::Value& value, uint64_t flags = BPF_ANY) {

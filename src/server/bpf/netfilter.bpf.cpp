@@ -19,32 +19,31 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_input(bpf_nf_ctx* context) {
   if (SYNTICK_READ_KERNEL(packet->sk) != nullptr || SYNTICK_READ_KERNEL(packet->len) > kMaxPacketSize)
       [[likely]]
     return kNetfilterAccept;
-  const SipKey* hash_key = bpf::find_value(syn_hash_key, 0);
-  SynVerdictTable* table = bpf::find_value(syn_verdicts, 0);
-  uint32_t* port = bpf::find_value(accepted_port, 0);
-  if (hash_key == nullptr || table == nullptr || port == nullptr) return kNetfilterAccept;
+  const SipKey& hash_key = bpf::get_singleton(syn_hash_key);
+  SynVerdictTable& table = bpf::get_singleton(syn_verdicts);
+  uint32_t& port = bpf::get_singleton(accepted_port);
   const uint32_t packet_hash = SYNTICK_READ_KERNEL(packet->hash);
   Headers headers;
-  if (SynRecord(*table, packet_hash).get_verdict(SynRecord::kPacketHashBitCount) == SynVerdict::kUnknown ||
+  if (SynRecord(table, packet_hash).get_verdict(SynRecord::kPacketHashBitCount) == SynVerdict::kUnknown ||
       !load_netfilter_headers(packet, headers)) {
     return kNetfilterAccept;
   }
   // Any packet may have a banned handshake's packet hash by chance, so the source must match too.
-  const uint64_t hash = hash_syn(*hash_key, headers.flow, headers.sequence + 1) >> 32 << 32 | packet_hash;
+  const uint64_t hash = hash_syn(hash_key, headers.flow, headers.sequence + 1) >> 32 << 32 | packet_hash;
   const bool has_other_source = has_status(get_conntrack_entry(packet), IPS_SRC_NAT);
-  if (SynRecord(*table, hash)
+  if (SynRecord(table, hash)
           .record_acceptance(has_other_source ? SynRecord::kPacketHashBitCount : SynRecord::kHashBitCount))
-    *port = headers.flow.source_port;
+    port = headers.flow.source_port;
   return kNetfilterAccept;
 }
 
 // Gives the SYN that syntick_input() has just accepted to a listener that discards it.
 SYNTICK_BPF_SECTION("sk_lookup") int syntick_absorb(bpf_sk_lookup* lookup) {
-  uint32_t* port = bpf::find_value(accepted_port, 0);
-  if (port == nullptr || *port == 0 || *port != __builtin_bswap16(lookup->remote_port) ||
-      lookup->protocol != kProtocolTcp) [[likely]]
+  uint32_t& port = bpf::get_singleton(accepted_port);
+  if (port == 0 || port != __builtin_bswap16(lookup->remote_port) || lookup->protocol != kProtocolTcp)
+      [[likely]]
     return SK_PASS;
-  *port = 0;
+  port = 0;
   void* listener = bpf::find_value(observer_socks, kSynListener);
   if (listener == nullptr) return SK_PASS;
   call_helper<BPF_FUNC_sk_assign>(lookup, listener, uint64_t{BPF_SK_LOOKUP_F_REPLACE});

@@ -41,7 +41,7 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
     if (scratch.stage == Stage::kSynSent && (find_hooks(packet) & kConntrackHook) != 0 &&
         apply_to_entry(packet, kReadEntry) && scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
         AdmissionChecks{packet, context, nullptr}.validate_cookie() == CookieState::kValid) {
-      return send_missed_segments(packet, Stage::kTracked);
+      return send_missed_segments(packet, scratch, Stage::kTracked);
     }
     const Segment& segment = scratch.segment;
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
@@ -76,9 +76,9 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
 // In a flood, an RST needs no mark unless its tuple has had a valid completion. Forged ones would cost a hash
 // and a cache miss each, and evict the others.
 SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
-  const FloodState* floods = find_value(flood_state, 0);
-  if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
-      may_have_socket(*floods, reset.flow)) {
+  const FloodState& floods = get_singleton(flood_state);
+  if (call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods.segment_flood_end ||
+      may_have_socket(floods, reset.flow)) {
     if (!copy_and_verify(packet)) return;
     update_handshake_flags(kAborted);
     abort_rewritten_handshake();
@@ -89,17 +89,17 @@ SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
 
 // Sets the scratch's segment, except for its options. Returns a ParseStatus.
 SYNTICK_BPF_FUNCTION uint32_t parse_linear_headers(__sk_buff* packet, uint32_t link_header_size) {
-  Scratch* scratch = find_value(scratch_map, 0);
+  Scratch& scratch = get_singleton(scratch_map);
   const uint8_t* data = bpf::get_packet_pointer(packet->data) + (link_header_size & 15);
   const uint8_t* end = bpf::get_packet_pointer(packet->data_end);
   IpHeader header;
   ParseStatus status = parse_ip_header(data, end, header);
   if (status != ParseStatus::kOk) return static_cast<uint32_t>(status);
-  if (header.protocol != kProtocolTcp || header.fragment_offset != 0 || scratch == nullptr) {
+  if (header.protocol != kProtocolTcp || header.fragment_offset != 0) {
     return static_cast<uint32_t>(ParseStatus::kNotTcp);
   }
-  scratch->is_fragment = header.is_fragment;
-  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, scratch->segment));
+  scratch.is_fragment = header.is_fragment;
+  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, scratch.segment));
 }
 
 // Linearizing copies data, so it is done only if the headers are not already contiguous.
@@ -118,8 +118,7 @@ SYNTICK_INLINE Verdict steer_by_socket(__sk_buff* packet, const Context& context
     context.count_packet(TrafficKind::kSyn);
     if (refuses_new_clients() && !scratch.is_self_test) [[unlikely]]
       return refuse_syn(packet);
-    const FloodState* floods = find_value(flood_state, 0);
-    if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
+    if (scratch.stage == Stage::kArrived && try_skip_lookup(scratch, get_singleton(flood_state))) {
       if (const Verdict verdict = answer_syn(packet); verdict != kPass) return verdict;
       mark_tuple_used();
       return kPass;
@@ -197,7 +196,6 @@ SYNTICK_INLINE Verdict run_stage(__sk_buff* packet, const Context& context) {
 // whether it is for this host all the same, and then marks it so.
 SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
   const Context context;
-  if (!context) return false;
   MacAddress destination{};
   call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, &destination, kMacAddressSize);
   // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
@@ -210,7 +208,6 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 // Malformed packets and all other traffic go to Linux.
 SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   Context context;
-  if (!context) return kPass;
   context.scratch->link_header_size = find_link_header_size(packet->ifindex);
   if (!parse_headers(packet, context.scratch->link_header_size)) return kPass;
   if (packet->tc_index == kStrayResetIndex) [[unlikely]]
@@ -242,10 +239,8 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   // Only the process may use its flow, which neither the policy nor the firewall's SYN rules apply to.
   if (is_self_test && scratch.stage == Stage::kArrived) return kDrop;
   scratch.is_self_test = is_self_test;
-  if (is_self_test) [[unlikely]] {
-    if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
-      context.cpu_counts = own_counts;
-  }
+  if (is_self_test) [[unlikely]]
+    context.cpu_counts = &bpf::get_element(counts, context.get_counts_index());
   scratch.is_rewritten = scratch.awaits_peers = scratch.fits_half_open_entry = false;
   scratch.measured_rtt_ms = scratch.socket_mark = 0;
   const Verdict verdict = run_stage(packet, context);
@@ -259,8 +254,7 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
     release_completion(scratch);
     return directory::is_query(packet) ? kPass : release_half_open_socket(packet);
   }
-  const uint32_t* may_clash = find_value(has_port_clash, 0);
-  if (may_clash != nullptr && *may_clash && verdict == kPass && packet->pkt_type == PACKET_HOST) [[unlikely]]
+  if (get_singleton(has_port_clash) != 0 && verdict == kPass && packet->pkt_type == PACKET_HOST) [[unlikely]]
     assign_translated_socket(packet);
   return verdict;
 }

@@ -66,15 +66,14 @@ SYNTICK_INLINE void record_arrival(const Headers& headers, Checkpoint& checkpoin
 
 template <Checkpoint Trace::* kCheckpoint>
 SYNTICK_INLINE int observe_packet(bpf_nf_ctx* context) {
-  TracerState* state = bpf::find_value(tracer_state, 0);
+  TracerState& state = bpf::get_singleton(tracer_state);
   sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
   Headers headers;
-  if (state == nullptr || (state->sequence == 0 && !state->has_lost_syn) ||
-      !load_netfilter_headers(packet, headers))
+  if ((state.sequence == 0 && !state.has_lost_syn) || !load_netfilter_headers(packet, headers))
     return kNetfilterAccept;
-  if (!is_traced_segment(*state, headers))
-    return is_late_syn(*state, headers.flow) ? kNetfilterDrop : kNetfilterAccept;
-  Checkpoint& checkpoint = state->trace.*kCheckpoint;
+  if (!is_traced_segment(state, headers))
+    return is_late_syn(state, headers.flow) ? kNetfilterDrop : kNetfilterAccept;
+  Checkpoint& checkpoint = state.trace.*kCheckpoint;
   const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
   checkpoint.socket_state = socket == nullptr ? 0 : SYNTICK_READ_KERNEL(socket->__sk_common.skc_state);
   checkpoint.mark = SYNTICK_READ_KERNEL(packet->mark);
@@ -101,31 +100,30 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_last(bpf_nf_ctx* context) {
 
 SYNTICK_BPF_SECTION("netfilter") int syntick_output(bpf_nf_ctx* context) {
   Headers headers;
-  TracerState* state = bpf::find_value(tracer_state, 0);
+  TracerState& state = bpf::get_singleton(tracer_state);
   sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
   record_abort(packet);
-  if (state == nullptr || has_other_peer(*state, packet) || !load_netfilter_headers(packet, headers))
-    return kNetfilterAccept;
+  if (has_other_peer(state, packet) || !load_netfilter_headers(packet, headers)) return kNetfilterAccept;
   const Flow flow = headers.flow.get_reverse();
   if (!headers.is_tcp())
     return flow.source == get_self_test_address(flow.is_ipv4()) ? kNetfilterDrop : kNetfilterAccept;
   if (SYNTICK_READ_KERNEL(packet->sk) == nullptr) judge_reply(headers);
-  if (!is_own_flow(*state, flow) &&
-      (flow.source_port != state->source.port || flow.source != state->source.address))
+  if (!is_own_flow(state, flow) &&
+      (flow.source_port != state.source.port || flow.source != state.source.address))
     return kNetfilterAccept;
-  if (headers.sequence == state->acknowledgement) state->trace.is_reset = true;
+  if (headers.sequence == state.acknowledgement) state.trace.is_reset = true;
   return kNetfilterDrop;
 }
 
 // Whatever the destination, so that no rule can lead the flow to an application.
 SYNTICK_BPF_SECTION("sk_lookup") int syntick_lookup(bpf_sk_lookup* lookup) {
-  const TracerState* state = bpf::find_value(tracer_state, 0);
+  const TracerState& state = bpf::get_singleton(tracer_state);
   const uint16_t source_port = __builtin_bswap16(lookup->remote_port);
-  if (state == nullptr || lookup->protocol != kProtocolTcp) return SK_PASS;
-  if (source_port != state->source_port) [[likely]]
+  if (lookup->protocol != kProtocolTcp) return SK_PASS;
+  if (source_port != state.source_port) [[likely]]
     return SK_PASS;
   const Flow flow = get_lookup_flow(lookup);
-  if (!is_own_flow(*state, flow)) return SK_PASS;
+  if (!is_own_flow(state, flow)) return SK_PASS;
   void* listener = bpf::find_value(listeners, flow.is_ipv4());
   if (listener == nullptr) return SK_DROP;
   const long error = call_helper<BPF_FUNC_sk_assign>(lookup, listener, uint64_t{BPF_SK_LOOKUP_F_REPLACE});
@@ -135,13 +133,13 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_lookup(bpf_sk_lookup* lookup) {
 
 // The private listeners' filter.
 SYNTICK_BPF_SECTION("socket") int syntick_listen(__sk_buff* packet) {
-  TracerState* state = bpf::find_value(tracer_state, 0);
+  TracerState& state = bpf::get_singleton(tracer_state);
   Headers headers;
-  if (state == nullptr || !load_packet_headers(packet, headers) || !is_traced_segment(*state, headers) ||
+  if (!load_packet_headers(packet, headers) || !is_traced_segment(state, headers) ||
       is_in_other_namespace(packet))
     return 0;
-  const uint32_t size = bpf::make_opaque<uint32_t>(state->trace.listener.is_last) != 0 ? 0 : packet->len;
-  record_arrival(headers, state->trace.listener);
+  const uint32_t size = bpf::make_opaque<uint32_t>(state.trace.listener.is_last) != 0 ? 0 : packet->len;
+  record_arrival(headers, state.trace.listener);
   return static_cast<int>(size);
 }
 

@@ -28,7 +28,6 @@ SYNTICK_INLINE Outcome parse_packet(const Context& context, const uint8_t* packe
 // Sets the scratch's segment and service index. Returns the Outcome of classify_headers().
 SYNTICK_BPF_FUNCTION int parse_frame(xdp_md* frame, int is_ipv4) {
   const Context context;
-  if (!context) return static_cast<int>(Outcome::kOtherTraffic);
   const uint8_t* packet = bpf::get_packet_pointer(frame->data) + kEthernetHeaderSize;
   const uint8_t* end = bpf::get_packet_pointer(frame->data_end);
   return static_cast<int>(is_ipv4 ? parse_packet<true>(context, packet, end)
@@ -37,11 +36,10 @@ SYNTICK_BPF_FUNCTION int parse_frame(xdp_md* frame, int is_ipv4) {
 
 // Frames with a VLAN tag, or with headers outside their linear part, go to the tc program.
 SYNTICK_INLINE int handle_frame(xdp_md* frame) {
-  const FloodState* floods = find_value(flood_state, 0);
-  if (floods == nullptr) return XDP_PASS;
+  const FloodState& floods = get_singleton(flood_state);
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  const bool is_syn_flood = jiffies < floods->syn_flood_end;
-  const bool is_segment_flood = jiffies < floods->segment_flood_end;
+  const bool is_syn_flood = jiffies < floods.syn_flood_end;
+  const bool is_segment_flood = jiffies < floods.segment_flood_end;
   if (!is_syn_flood && !is_segment_flood) return XDP_PASS;
 
   const uint8_t* data = bpf::get_packet_pointer(frame->data);
@@ -49,7 +47,7 @@ SYNTICK_INLINE int handle_frame(xdp_md* frame) {
   const uint8_t* packet = data + kEthernetHeaderSize;
   // Overlaps the cache miss on the frame's second line with that on its first.
   if (const volatile uint8_t* line = data + 64; line + 1 <= end) static_cast<void>(*line);
-  const MacAddress own_address = floods->mac_addresses[get_interface_position()];
+  const MacAddress own_address = floods.mac_addresses[get_interface_position()];
   if (packet + kIpv4HeaderSize + kTcpHeaderSize > end || own_address == MacAddress{} ||
       load_mac_address(data) != own_address)
     return XDP_PASS;

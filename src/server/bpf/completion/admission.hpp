@@ -46,7 +46,6 @@ struct AdmissionChecks {
 // is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
 SYNTICK_BPF_FUNCTION Verdict refuse_completion(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   if (record_completion(kOpened)) context.count_packet(Reason::kRefused);
   const Verdict verdict = send_reset(packet);
   return verdict == kDrop ? kPass : verdict;
@@ -56,9 +55,8 @@ SYNTICK_BPF_FUNCTION Verdict refuse_completion(__sk_buff* packet) {
 // TCP, so only a flood's RSTs are dropped.
 SYNTICK_BPF_FUNCTION Verdict handle_unmatched_reset(__sk_buff* packet) {
   constexpr RateLimit kReceivedResetLimit{1000, 1000};
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr ||
-      scratch->received_reset_bucket.take_tokens(kReceivedResetLimit, scratch->now_ms) ||
+  Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.received_reset_bucket.take_tokens(kReceivedResetLimit, scratch.now_ms) ||
       ((find_hooks(packet) & kNatHook) != 0 && is_translated_flow(packet))) {
     return kPass;
   }
@@ -69,11 +67,11 @@ SYNTICK_BPF_FUNCTION Verdict handle_unmatched_reset(__sk_buff* packet) {
 // Waits for the process to record a revocation, because a held completion's key may merely have expired.
 // A late copy of an open connection's own completion has a revoked cookie too, and draws no RST.
 SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple(int is_open) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || scratch->epoch.keys.count == 0 || !has_revoked_cookie(false)) return false;
-  const uint32_t sequence = scratch->segment.acknowledgement;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.epoch.keys.count == 0 || !has_revoked_cookie(false)) return false;
+  const uint32_t sequence = scratch.segment.acknowledgement;
   return !is_open ||
-         (!scratch->old_connection.may_accept(sequence, sequence) && !is_recorded_completion(kOpened));
+         (!scratch.old_connection.may_accept(sequence, sequence) && !is_recorded_completion(kOpened));
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.

@@ -18,7 +18,7 @@ SYNTICK_INLINE uint64_t hash_tuple(const Context& context, uint32_t salt = 0) {
 
 SYNTICK_BPF_FUNCTION uint64_t draw_secret() {
   const Context context;
-  return context ? hash_tuple(context, call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() | 1) : 0;
+  return hash_tuple(context, call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() | 1);
 }
 
 // Linux may have enlarged the peer's window since it last announced one.
@@ -49,24 +49,23 @@ SYNTICK_INLINE Verdict send_challenge(__sk_buff* packet, Scratch& scratch, const
 // True if the current packet's client waits for the tuple of the scratch's `old_connection`.
 SYNTICK_BPF_FUNCTION int is_challenged() {
   const Context context;
-  const Challenge* challenge = context ? find_value(challenges, hash_tuple(context)) : nullptr;
+  const Challenge* challenge = find_value(challenges, hash_tuple(context));
   return challenge != nullptr && challenge->is_for(context.scratch->segment) &&
          challenge->is_against(context.scratch->old_connection);
 }
 
 // For copied headers.
 SYNTICK_BPF_FUNCTION uint32_t read_sack_start() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  const Segment& segment = scratch->segment;
+  Scratch& scratch = get_singleton(scratch_map);
+  const Segment& segment = scratch.segment;
   const uint32_t size = make_opaque<uint32_t>(segment.payload_offset - segment.tcp_offset - kTcpHeaderSize);
-  return size <= kMaxTcpOptionsSize ? find_sack_start(get_tcp_header(*scratch) + kTcpHeaderSize, size) : 0;
+  return size <= kMaxTcpOptionsSize ? find_sack_start(get_tcp_header(scratch) + kTcpHeaderSize, size) : 0;
 }
 
 // For a segment that does not fit the scratch's `old_connection`.
 SYNTICK_BPF_FUNCTION Verdict handle_challenge_answer(__sk_buff* packet) {
   const Context context;
-  if (!context || !is_first_admission(context.scratch->stage)) return kNoAnswer;
+  if (!is_first_admission(context.scratch->stage)) return kNoAnswer;
   Scratch& scratch = *context.scratch;
   Challenge* challenge = find_value(challenges, hash_tuple(context));
   if (challenge == nullptr || !challenge->is_answered_by(scratch.segment) || !update_keys(context))
@@ -84,9 +83,7 @@ SYNTICK_BPF_FUNCTION Verdict handle_challenge_answer(__sk_buff* packet) {
 
 // Starts the Challenge of the current packet, a valid completion, unless it has one. Returns whether it did.
 SYNTICK_BPF_FUNCTION int start_challenge(uint64_t key) {
-  const Context context;
-  if (!context) return false;
-  Scratch& scratch = *context.scratch;
+  Scratch& scratch = get_singleton(scratch_map);
   // The stack has no room for a new value, and start() overwrites it.
   static_assert(sizeof(Challenge) <= sizeof(scratch.output_bytes));
   __builtin_memset(scratch.output_bytes, 0, sizeof(Challenge));
@@ -106,7 +103,7 @@ SYNTICK_BPF_FUNCTION int start_challenge(uint64_t key) {
 // has proved that it has the tuple, or else the verdict.
 SYNTICK_BPF_FUNCTION Verdict challenge_client(__sk_buff* packet) {
   const Context context;
-  if (!context || !verify_checksums(packet)) return kDrop;
+  if (!verify_checksums(packet)) return kDrop;
   Scratch& scratch = *context.scratch;
   const uint64_t key = hash_tuple(context);
   const bool is_new = start_challenge(key);

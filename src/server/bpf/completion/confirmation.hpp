@@ -46,12 +46,10 @@ SYNTICK_INLINE void record_connection(const Context& context) {
 // The numbers are the completion's. The current packet may also acknowledge a greeting.
 SYNTICK_BPF_FUNCTION int record_attempted_connection(uint32_t sequence, uint32_t acknowledgement) {
   const Context context;
-  if (!context) return 0;
   Segment& segment = context.scratch->segment;
-  const uint32_t* flag = find_value(has_attempts, 0);
   const uint32_t* opening = find_recent_opening(segment.flow);
   const bool is_unconfirmed = opening != nullptr && *opening == acknowledgement;
-  if ((!is_unconfirmed && (flag == nullptr || *flag == 0)) || segment.sequence != sequence) [[likely]]
+  if ((!is_unconfirmed && get_singleton(has_attempts) == 0) || segment.sequence != sequence) [[likely]]
     return 0;
   const uint32_t own_acknowledgement = segment.acknowledgement;
   segment.acknowledgement = acknowledgement;
@@ -87,7 +85,6 @@ SYNTICK_INLINE Verdict request_first_timestamp(__sk_buff* packet, const Context&
 // be taken for a replay. So a completion is recorded only when its copy finds the connection.
 SYNTICK_BPF_FUNCTION Verdict confirm_connection(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
   const uint32_t flags = get_handshake_flags();
   if (scratch.stage == Stage::kConfirmLinuxCookie) {
@@ -138,7 +135,6 @@ SYNTICK_INLINE Verdict handle_failed_open(__sk_buff* packet, const Context& cont
 // For Stage::kConfirm and its variants.
 SYNTICK_BPF_FUNCTION Verdict check_opening(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   const Segment& segment = context.scratch->segment;
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, *context.scratch));
   if (socket == nullptr) {

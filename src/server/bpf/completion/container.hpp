@@ -12,8 +12,7 @@ namespace syntick::server {
 SYNTICK_BPF_FUNCTION int has_skipped_host_rules(__sk_buff* packet) {
   constexpr uint32_t kOptionsSizeWithoutZone = 12;
   const Context context;
-  const RouteTable* table = find_value(route_table, 0);
-  if (!context || table == nullptr) return false;
+  const RouteTable& table = get_singleton(route_table);
   const Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
   if (!context.configuration->is_in_container || scratch.is_self_test || scratch.public_flow == flow ||
@@ -26,7 +25,7 @@ SYNTICK_BPF_FUNCTION int has_skipped_host_rules(__sk_buff* packet) {
         return bpf_skb_ct_lookup(packet, tuple, size, &options, kOptionsSizeWithoutZone);
       });
   // A neighbour's packets need not cross the host's IP layer. Another client's entry is in a zone.
-  if (entry == nullptr) return find_route(*table, flow.source, flow.is_ipv4()).next_hop.gateway.family != 0;
+  if (entry == nullptr) return find_route(table, flow.source, flow.is_ipv4()).next_hop.gateway.family != 0;
   const bool has_seen_reply = (SYNTICK_READ_KERNEL(entry->status) & IPS_SEEN_REPLY) != 0;
   bpf_ct_release(entry);
   return !has_seen_reply;

@@ -23,9 +23,8 @@ SYNTICK_INLINE void load_options(__sk_buff* packet, const Context& context) {
 
 // Sets the scratch's handshake.
 SYNTICK_BPF_FUNCTION int has_valid_cookie() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  return scratch != nullptr &&
-         validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake);
+  Scratch& scratch = get_singleton(scratch_map);
+  return validate_completion(scratch.epoch.keys, get_public_segment(scratch), scratch.handshake);
 }
 
 // For the copied headers. Linux checks its own cookies only for two minutes after it last issued one.
@@ -40,7 +39,6 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, uint64_t, ExpiredKey, 1 << 14> expire
 // As has_valid_cookie(), for a held completion whose key has expired since its arrival.
 SYNTICK_BPF_FUNCTION int had_valid_cookie() {
   const Context context;
-  if (!context) return false;
   Scratch& scratch = *context.scratch;
   const ExpiredKey* entry =
       find_value(expired_keys, compute_replay_fingerprint(context.state->hash_key, scratch.segment));
@@ -67,15 +65,14 @@ SYNTICK_INLINE bool advance_ecn_echo(Scratch& scratch) {
 // The value from which the server's timestamps continue. Linux takes the echo's age for the first RTT sample,
 // and BBR for the path's minimum RTT.
 SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  const uint32_t echo = scratch->segment.options.timestamp_echo;
-  const uint64_t key_index = make_opaque<uint64_t>(scratch->handshake.live_key_index);
-  if (scratch->measured_rtt_ms != 0) return echo + scratch->measured_rtt_ms;
-  if (echo != 0 || !scratch->handshake.has_timestamps || key_index >= kMaxLiveKeys)
-    return echo + estimate_rtt_ms(scratch->segment, scratch->handshake);
-  return find_latest_timestamp(scratch->epoch.keys.keys[key_index], get_public_segment(*scratch),
-                               scratch->handshake);
+  const Scratch& scratch = get_singleton(scratch_map);
+  const uint32_t echo = scratch.segment.options.timestamp_echo;
+  const uint64_t key_index = make_opaque<uint64_t>(scratch.handshake.live_key_index);
+  if (scratch.measured_rtt_ms != 0) return echo + scratch.measured_rtt_ms;
+  if (echo != 0 || !scratch.handshake.has_timestamps || key_index >= kMaxLiveKeys)
+    return echo + estimate_rtt_ms(scratch.segment, scratch.handshake);
+  return find_latest_timestamp(scratch.epoch.keys.keys[key_index], get_public_segment(scratch),
+                               scratch.handshake);
 }
 
 }  // namespace syntick::server

@@ -26,7 +26,6 @@ SYNTICK_INLINE Verdict requeue_completion(__sk_buff* packet, Scratch& scratch) {
 // For a valid completion that is about to change its tuple's socket or conntrack entry.
 SYNTICK_BPF_FUNCTION Verdict wait_for_flow_lock(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   if ((!context.scratch->is_rewritten && find_hooks(packet) == 0) || try_lock_flow()) return kMayOpen;
   if (context.scratch->stage != Stage::kWaiting && !verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
@@ -36,25 +35,23 @@ SYNTICK_BPF_FUNCTION Verdict wait_for_flow_lock(__sk_buff* packet) {
 }
 
 SYNTICK_BPF_FUNCTION Verdict reset_client(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || scratch->is_self_test) return kDrop;
-  release_completion(*scratch);
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.is_self_test) return kDrop;
+  release_completion(scratch);
   return send_reset(packet);
 }
 
 // Queues the completion again with `stage`, behind the segments that conntrack has missed.
-SYNTICK_INLINE Verdict send_missed_segments(__sk_buff* packet, Stage stage, int includes_ack = false) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
-  if (!requeue_copy(packet, *scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
+SYNTICK_INLINE Verdict send_missed_segments(__sk_buff* packet, Scratch& scratch, Stage stage,
+                                            int includes_ack = false) {
+  if (!requeue_copy(packet, scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
   return substitute_missed_segments(packet, stage, includes_ack);
 }
 
 // Sets the scratch's `tracked` and `opening_flow`, also if there is no entry.
 SYNTICK_BPF_FUNCTION EntryState read_entry_state(__sk_buff* packet, uint32_t hooks) {
   const Context context;
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (!context || state == nullptr) return EntryState::kAbsent;
+  ConntrackState& state = get_singleton(conntrack_state);
   TrackedFlow& tracked = context.scratch->tracked;
   Flow& opening_flow = context.scratch->opening_flow = context.scratch->segment.flow;
   tracked = {.local_flow = opening_flow};
@@ -74,8 +71,8 @@ SYNTICK_BPF_FUNCTION EntryState read_entry_state(__sk_buff* packet, uint32_t hoo
     return EntryState::kAbsent;  // insert_missing_entry()'s is unused
   opening_flow.source = tracked.local_flow.source;
   opening_flow.source_port = tracked.local_flow.source_port;
-  if ((tracked.status & IPS_NAT_MASK) != 0 && !tracked.is_reply && !state->has_translated_flows)
-    state->has_translated_flows = true;
+  if ((tracked.status & IPS_NAT_MASK) != 0 && !tracked.is_reply && !state.has_translated_flows)
+    state.has_translated_flows = true;
   if (needs_resynchronization()) return EntryState::kUnreplied;
   if (tracked.tcp_state == TCP_CONNTRACK_CLOSE) return EntryState::kClosed;
   return (tracked.status & IPS_SEEN_REPLY) != 0 ? EntryState::kReplied : EntryState::kUnreplied;
@@ -92,12 +89,11 @@ SYNTICK_BPF_FUNCTION int shorten_opening_entry(__sk_buff* packet) {
 
 // The process reads the `filter` table of iptables-legacy only on request, because that would create it.
 SYNTICK_BPF_FUNCTION int has_state_rules(__sk_buff* packet) {
-  FirewallState* firewall = find_value(firewall_state, 0);
-  if (firewall == nullptr) return false;
+  FirewallState& firewall = get_singleton(firewall_state);
   const bool has_legacy_filter = has_module_hook(get_ip_hooks<kInput>(packet), 0);
   const uint64_t is_ipv4 = make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1;
-  if (has_legacy_filter && !firewall->has_legacy_filter[is_ipv4]) firewall->has_legacy_filter[is_ipv4] = true;
-  return firewall->has_state_rules[is_ipv4] || (has_legacy_filter && !firewall->is_legacy_stateless[is_ipv4]);
+  if (has_legacy_filter && !firewall.has_legacy_filter[is_ipv4]) firewall.has_legacy_filter[is_ipv4] = true;
+  return firewall.has_state_rules[is_ipv4] || (has_legacy_filter && !firewall.is_legacy_stateless[is_ipv4]);
 }
 
 SYNTICK_INLINE OpeningMethod get_refused_method(uint32_t flags) {
@@ -108,21 +104,21 @@ SYNTICK_INLINE OpeningMethod get_refused_method(uint32_t flags) {
 
 // Sets the observations that matter only beside NAT. Needs the scratch's `tracked`.
 SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>* words) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  const FirewallState* firewall = find_value(firewall_state, 0);
-  if (words == nullptr || scratch == nullptr || firewall == nullptr) return 0;
+  const Scratch& scratch = get_singleton(scratch_map);
+  const FirewallState& firewall = get_singleton(firewall_state);
+  if (words == nullptr) return 0;
   Observations& seen = bpf::get_value(words);
-  const TrackedFlow& tracked = scratch->tracked;
+  const TrackedFlow& tracked = scratch.tracked;
   seen.has_notrack_table = has_prerouting_rules(packet, kNotrackHookPriority);
   seen.has_zone_table = has_prerouting_rules(packet, kZoneHookPriority);
-  seen.preferred_method = firewall->preferred_methods[scratch->service_index];
-  const bool has_just_accepted = scratch->stage == Stage::kSynSent
+  seen.preferred_method = firewall.preferred_methods[scratch.service_index];
+  const bool has_just_accepted = scratch.stage == Stage::kSynSent
                                      ? seen.verdict == SynVerdict::kAccepted
-                                     : scratch->stage == Stage::kTupleFreed && scratch->is_rewritten;
+                                     : scratch.stage == Stage::kTupleFreed && scratch.is_rewritten;
   const bool is_syn_untracked = has_just_accepted && seen.entry == EntryState::kAbsent;
   const uint32_t flags = update_handshake_flags(is_syn_untracked ? kSynUntracked : 0);
   seen.is_syn_untracked = is_syn_untracked || (flags & kSynUntracked) != 0;
-  seen.refused_method = scratch->is_self_test ? firewall->refused_test_method : get_refused_method(flags);
+  seen.refused_method = scratch.is_self_test ? firewall.refused_test_method : get_refused_method(flags);
   const bool needs_editing = (tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0;
   // An untracked ACK would miss `ct state established accept`, and a later limit would count it.
   seen.needs_entry = needs_editing || has_state_rules(packet);
@@ -139,18 +135,17 @@ SYNTICK_BPF_FUNCTION uint32_t run_state_machine(Stage stage, const bpf::Words<Ob
 // Claims the next step's verdict, requests its prerequisite, and stores its method in the scratch.
 SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Destination destination,
                                           EntryState entry) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
-  FirewallState* firewall = find_value(firewall_state, 0);
-  if (scratch == nullptr || table == nullptr || firewall == nullptr) return Action::kDrop;
-  const Stage stage = scratch->stage;
-  const SynRecord record = read_syn_record(*table, *scratch);
+  Scratch& scratch = get_singleton(scratch_map);
+  SynVerdictTable& table = get_singleton(syn_verdicts);
+  FirewallState& firewall = get_singleton(firewall_state);
+  const Stage stage = scratch.stage;
+  const SynRecord record = read_syn_record(table, scratch);
   Observations seen{.has_nat = (hooks & kNatHook) != 0,
                     .destination = destination,
                     .verdict = record.get_verdict(),
-                    .is_slot_reserved = record.is_reserved(scratch->now_ms),
-                    .verdict_age_ms = static_cast<uint32_t>(record.get_age_ms(scratch->now_ms))};
-  if (const Context context; context && context.skips_syn()) {
+                    .is_slot_reserved = record.is_reserved(scratch.now_ms),
+                    .verdict_age_ms = static_cast<uint32_t>(record.get_age_ms(scratch.now_ms))};
+  if (const Context context; context.skips_syn()) {
     seen.skips_syn = true;
     if (stage == Stage::kSynSent && seen.verdict == SynVerdict::kPending)
       context.count_packet(Steering::kFirewallDropped);
@@ -165,14 +160,14 @@ SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Des
   seen.has_reversed_entry = seen.has_zone_table && apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry);
 
   const auto step = __builtin_bit_cast(Step, run_state_machine(stage, bpf::get_words(seen)));
-  if (step.new_verdict != SynVerdict::kUnknown && !record.claim_entry(step.new_verdict, scratch->now_ms))
+  if (step.new_verdict != SynVerdict::kUnknown && !record.claim_entry(step.new_verdict, scratch.now_ms))
     return stage == Stage::kSynSent ? Action::kPostpone : Action::kWait;
   if (const uint64_t index = make_opaque<uint64_t>(step.prerequisite); index < kPrerequisiteCount) {
-    bool& is_requested = firewall->is_requested[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1][index];
+    bool& is_requested = firewall.is_requested[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1][index];
     if (!is_requested) is_requested = true;
   }
-  scratch->opening_method = step.method;
-  if (scratch->is_self_test && step.method != OpeningMethod::kPlain) firewall->test_method = step.method;
+  scratch.opening_method = step.method;
+  if (scratch.is_self_test && step.method != OpeningMethod::kPlain) firewall.test_method = step.method;
   return step.action;
 }
 
@@ -184,19 +179,17 @@ SYNTICK_INLINE void insert_test_entry(__sk_buff* packet) {
 
 // Queues the completion again, and turns the original into its SYN, or into the self-test's keepalive.
 SYNTICK_BPF_FUNCTION Verdict submit_syn(__sk_buff* packet, int is_keepalive) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
-  if (!requeue_copy(packet, *scratch, Stage::kSynSent)) return postpone_completion(packet);
-  if (!is_keepalive) return substitute_syn(packet, *scratch) ? observe_syn(packet) : kDrop;
+  Scratch& scratch = get_singleton(scratch_map);
+  if (!requeue_copy(packet, scratch, Stage::kSynSent)) return postpone_completion(packet);
+  if (!is_keepalive) return substitute_syn(packet, scratch) ? observe_syn(packet) : kDrop;
   apply_opening_method(packet);
-  --scratch->output.sequence;
+  --scratch.output.sequence;
   return substitute_output(packet) ? observe_syn(packet) : kDrop;
 }
 
 // Takes one step for a completion that admission has accepted, on a host with netfilter hooks.
 SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hooks, Destination destination) {
   const Context context;
-  if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
   const bool has_sent_syn = scratch.stage == Stage::kSynSent;
   if (has_sent_syn) set_syn_in_flight(false);
@@ -219,15 +212,15 @@ SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hook
       if (opens_beside_nat)
         update_handshake_flags((scratch.tracked.status & IPS_NAT_MASK) != 0 ? kAwaitsOpening : 0,
                                kAvoidsLoopback);
-      return send_missed_segments(packet, Stage::kTracked, opens_beside_nat);
+      return send_missed_segments(packet, scratch, Stage::kTracked, opens_beside_nat);
     case Action::kTrackOnInterface:
       update_handshake_flags(kAvoidsLoopback);
-      return send_missed_segments(packet, Stage::kTrackedOnInterface, opens_beside_nat);
+      return send_missed_segments(packet, scratch, Stage::kTrackedOnInterface, opens_beside_nat);
     case Action::kPickUp:
       apply_to_entry(packet, kExpireEntry);
-      return send_missed_segments(packet, Stage::kPickedUp);
+      return send_missed_segments(packet, scratch, Stage::kPickedUp);
     case Action::kReverseEntry:
-      if (insert_reversed_entry(packet)) return send_missed_segments(packet, Stage::kReversed);
+      if (insert_reversed_entry(packet)) return send_missed_segments(packet, scratch, Stage::kReversed);
       [[fallthrough]];  // the table is full, or Linux is older than 6.11
     case Action::kSwitchMethod:
       update_handshake_flags(kOpeningRefused | kOpenedTracked, kOpenedUntracked);
@@ -253,11 +246,11 @@ SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hook
 
 // For a completion that admission has accepted. With kMayOpen, the scratch has its OpeningMethod.
 SYNTICK_BPF_FUNCTION Verdict check_firewall(__sk_buff* packet, Destination destination) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
+  Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.is_self_test && is_stale_self_test()) return kDrop;
   if (find_host_obstacles(packet) != 0) return reset_client(packet);
   mark_tuple_used();
-  scratch->opening_method = OpeningMethod::kPlain;
+  scratch.opening_method = OpeningMethod::kPlain;
   const uint32_t hooks = find_hooks(packet);
   if (hooks == 0) return kMayOpen;
   const Verdict verdict = wait_for_flow_lock(packet);
@@ -267,9 +260,9 @@ SYNTICK_BPF_FUNCTION Verdict check_firewall(__sk_buff* packet, Destination desti
 // For a completion that is going to Linux with the scratch's OpeningMethod. Even kPlain may draw an RST, if
 // the host's first NAT chain is just being loaded.
 SYNTICK_BPF_FUNCTION int record_opening_attempt(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (find_hooks(packet) & kConntrackHook) == 0) return 0;
-  const OpeningMethod method = scratch->opening_method;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if ((find_hooks(packet) & kConntrackHook) == 0) return 0;
+  const OpeningMethod method = scratch.opening_method;
   const uint32_t method_flag = method == OpeningMethod::kPlain     ? 0
                                : method == OpeningMethod::kTracked ? kOpenedTracked
                                                                    : kOpenedUntracked;

@@ -13,9 +13,8 @@ struct FlowLocks {
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FlowLocks, 1> flow_locks{};
 
-SYNTICK_INLINE uint64_t* find_flow_lock(uint32_t flow_hash) {
-  FlowLocks* table = find_value(flow_locks, 0);
-  return table == nullptr ? nullptr : &table->entries[flow_hash >> 18];
+SYNTICK_INLINE uint64_t* get_flow_lock(uint32_t flow_hash) {
+  return &get_singleton(flow_locks).entries[flow_hash >> 18];
 }
 
 // This CPU's entry, without the time.
@@ -28,17 +27,16 @@ SYNTICK_INLINE uint64_t get_lock_owner(uint32_t flow_hash) {
 SYNTICK_BPF_FUNCTION int try_lock_flow() {
   constexpr uint64_t kTickMs = 16;
   constexpr int16_t kTimeoutTicks = 32;  // since the owner's last stage, whose copy may be lost
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || scratch->is_self_test) return true;
-  const uint32_t flow_hash = hash_client(scratch->segment.flow);
-  uint64_t* lock = find_flow_lock(flow_hash);
-  if (lock == nullptr) return true;
+  Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.is_self_test) return true;
+  const uint32_t flow_hash = hash_client(scratch.segment.flow);
+  uint64_t* lock = get_flow_lock(flow_hash);
   const uint64_t owner = get_lock_owner(flow_hash);
-  const auto ticks = static_cast<uint16_t>(static_cast<uint64_t>(scratch->now_ms) / kTickMs);
-  scratch->has_flow_lock = true;
+  const auto ticks = static_cast<uint16_t>(static_cast<uint64_t>(scratch.now_ms) / kTickMs);
+  scratch.has_flow_lock = true;
   // A later stage cannot wait without losing its progress, and RFS may have moved it to this CPU.
-  if (get_stage_source(scratch->stage) == StageSource::kBacklog && scratch->stage != Stage::kRequeued &&
-      scratch->stage != Stage::kWaiting) {
+  if (get_stage_source(scratch.stage) == StageSource::kBacklog && scratch.stage != Stage::kRequeued &&
+      scratch.stage != Stage::kWaiting) {
     *lock = owner << 16 | ticks;
     return true;
   }
@@ -54,13 +52,12 @@ SYNTICK_BPF_FUNCTION int try_lock_flow() {
 
 // After a stage. Releases this CPU's lock on the current packet's flow, unless another stage follows.
 SYNTICK_BPF_FUNCTION int unlock_flow() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  scratch->has_flow_lock = false;
-  const uint32_t flow_hash = hash_client(scratch->segment.flow);
-  const PendingFlow& pending = get_pending_flow(*scratch, flow_hash);
-  uint64_t* lock = find_flow_lock(flow_hash);
-  if (lock == nullptr || (pending.flow_hash == flow_hash && pending.completion_count != 0)) return 0;
+  Scratch& scratch = get_singleton(scratch_map);
+  scratch.has_flow_lock = false;
+  const uint32_t flow_hash = hash_client(scratch.segment.flow);
+  const PendingFlow& pending = get_pending_flow(scratch, flow_hash);
+  uint64_t* lock = get_flow_lock(flow_hash);
+  if (pending.flow_hash == flow_hash && pending.completion_count != 0) return 0;
   const uint64_t entry = *static_cast<volatile uint64_t*>(lock);
   return entry >> 16 == get_lock_owner(flow_hash) && __sync_bool_compare_and_swap(lock, entry, 0);
 }

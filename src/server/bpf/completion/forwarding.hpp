@@ -15,9 +15,7 @@ SYNTICK_BPF_PERSISTENT(has_forwarding);
 SYNTICK_BPF_FUNCTION int has_forwarding_route(__sk_buff* packet) {
   constexpr uint8_t kIpv4Family = 2;
   constexpr uint8_t kIpv6Family = 10;
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  const Flow& flow = scratch->tracked.local_flow;
+  const Flow& flow = get_singleton(scratch_map).tracked.local_flow;
   bpf_fib_lookup lookup;
   __builtin_memset(&lookup, 0, sizeof(lookup));
   lookup.ifindex = packet->ifindex;
@@ -37,7 +35,6 @@ SYNTICK_BPF_FUNCTION int has_forwarding_route(__sk_buff* packet) {
 
 SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
   const Context context;
-  if (!context) return false;
   const Scratch& scratch = *context.scratch;
   if (!scratch.segment.is_completion_candidate() || context.select_policy() == Policy::kStock ||
       !apply_to_entry(packet, kReadEntry) || scratch.tracked.is_reply ||
@@ -54,13 +51,11 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
 // entry of its own SYN also counts.
 SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context) {
   if (context.is_forwarded()) return true;
-  uint32_t* flag = find_value(has_forwarding, 0);
-  if (flag == nullptr ||
-      (!*flag && (context.scratch->stage != Stage::kSynSent || (find_hooks(packet) & kNatHook) == 0)))
-      [[likely]]
+  uint32_t& flag = get_singleton(has_forwarding);
+  if (!flag && (context.scratch->stage != Stage::kSynSent || (find_hooks(packet) & kNatHook) == 0)) [[likely]]
     return false;
   if (!has_forwarded_entry(packet)) return false;
-  if (!*flag) *flag = true;
+  if (!flag) flag = true;
   return true;
 }
 
@@ -68,7 +63,6 @@ SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context)
 // treated clients unlike the self-test, only PREROUTING tells where that is.
 SYNTICK_BPF_FUNCTION Verdict forward_probe(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   if (context.is_forwarded()) return kPass;
   if (context.scratch->segment.is_syn() || context.get_observations().translated_port == 0 ||
       find_redirect(*context.scratch) != nullptr || (find_hooks(packet) & kNatHook) == 0) {
@@ -87,10 +81,10 @@ SYNTICK_INLINE bool fits_entry(const TrackedFlow& tracked, const Segment& segmen
 
 // True if the current packet's connection opened on this host, before the service was forwarded.
 SYNTICK_BPF_FUNCTION int fits_local_socket(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  bpf_sock* socket = scratch == nullptr ? nullptr : find_socket(packet, scratch->segment.flow);
+  const Scratch& scratch = get_singleton(scratch_map);
+  bpf_sock* socket = find_socket(packet, scratch.segment.flow);
   if (socket == nullptr) return false;
-  const bool is_matching = inspect_tuple(socket, scratch->segment).state == TupleState::kMatching;
+  const bool is_matching = inspect_tuple(socket, scratch.segment).state == TupleState::kMatching;
   release_socket(socket);
   return is_matching;
 }
@@ -98,13 +92,13 @@ SYNTICK_BPF_FUNCTION int fits_local_socket(__sk_buff* packet) {
 // For a segment without a cookie that fits no entry. True if conntrack would not pick it up, and it may have
 // overtaken its completion. A lost session's segment passes once its client has repeated it.
 SYNTICK_BPF_FUNCTION int may_precede_completion(__sk_buff* packet, int has_entry) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || is_bare_ack(scratch->segment)) return false;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (is_bare_ack(scratch.segment)) return false;
   const bool is_invalid =
-      has_entry ? scratch->tracked.tcp_state >= TCP_CONNTRACK_LAST_ACK : (scratch->segment.flags & kFin) != 0;
+      has_entry ? scratch.tracked.tcp_state >= TCP_CONNTRACK_LAST_ACK : (scratch.segment.flags & kFin) != 0;
   if (!is_invalid || fits_local_socket(packet)) return false;
   update_retransmission_record();
-  return !scratch->deferral.retransmission.is_stream_head;
+  return !scratch.deferral.retransmission.is_stream_head;
 }
 
 SYNTICK_INLINE Verdict pass_to_listener(const Context& context) {
@@ -125,7 +119,7 @@ SYNTICK_INLINE Verdict forward_without_entry(__sk_buff* packet, const Context& c
 SYNTICK_INLINE Verdict track_forwarded_handshake(__sk_buff* packet, const Context& context) {
   const Stage stage = context.scratch->stage;
   if (stage == Stage::kTrackedOnInterface) return forward_without_entry(packet, context);
-  return send_missed_segments(packet,
+  return send_missed_segments(packet, *context.scratch,
                               stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked);
 }
 

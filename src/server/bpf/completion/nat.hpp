@@ -25,19 +25,19 @@ SYNTICK_INLINE const Flow& predict_local_flow(__sk_buff* packet, Scratch& scratc
 // For a segment that does not fit the connection on its tuple. True if NAT has redirected another flow to
 // that connection, and so gives this one another source port.
 SYNTICK_BPF_FUNCTION int has_found_redirected_socket(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr || (find_hooks(packet) & kNatHook) == 0 ||
-      (state->has_translated_flows && apply_to_entry(packet, kReadEntry))) {
+  Scratch& scratch = get_singleton(scratch_map);
+  ConntrackState& state = get_singleton(conntrack_state);
+  if ((find_hooks(packet) & kNatHook) == 0 ||
+      (state.has_translated_flows && apply_to_entry(packet, kReadEntry))) {
     return false;
   }
-  Flow& flow = scratch->segment.flow;
+  Flow& flow = scratch.segment.flow;
   flow = flow.get_reverse();
-  const Flow& replies = scratch->tracked.local_flow;
+  const Flow& replies = scratch.tracked.local_flow;
   const bool is_redirected = apply_to_entry(packet, kReadEntry) &&
                              (replies.source_port != flow.source_port || replies.source != flow.source);
   flow = flow.get_reverse();
-  if (is_redirected && !state->has_translated_flows) state->has_translated_flows = true;
+  if (is_redirected && !state.has_translated_flows) state.has_translated_flows = true;
   return is_redirected;
 }
 
@@ -49,9 +49,9 @@ SYNTICK_BPF_PERSISTENT(has_port_clash);
 // For a packet that goes to Linux. Early demultiplexing would find the connection with which its port
 // clashed, and NAT corrects that only in an entry's original direction.
 SYNTICK_BPF_FUNCTION int assign_translated_socket(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || packet->sk != nullptr || !apply_to_entry(packet, kReadEntry)) return false;
-  const TrackedFlow& tracked = scratch->tracked;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (packet->sk != nullptr || !apply_to_entry(packet, kReadEntry)) return false;
+  const TrackedFlow& tracked = scratch.tracked;
   if (!tracked.is_reply || (tracked.status & IPS_HELPER) == 0)
     return false;  // 0.3.0's mark for such an entry
   bpf_sock* socket = find_socket(packet, tracked.local_flow);

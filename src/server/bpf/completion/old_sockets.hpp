@@ -17,7 +17,7 @@ SYNTICK_BPF_MAP StaleSocketQueue stale_sockets{};
 // (server/completion/stale_sockets.hpp).
 SYNTICK_BPF_FUNCTION int report_stale_socket(__sk_buff* packet) {
   const Context context;
-  if (!context || !update_keys(context)) return 0;
+  if (!update_keys(context)) return 0;
   StaleSocket report{};
   report.flow = find_local_flow(packet, *context.scratch);
   report.time_ms = context.scratch->now_ms;
@@ -28,13 +28,12 @@ SYNTICK_BPF_FUNCTION int report_stale_socket(__sk_buff* packet) {
 // Queues the scratch's output, that RST, behind a bare ACK. Conntrack picks the connection up from that ACK,
 // and a TIME_WAIT socket ignores it.
 SYNTICK_BPF_FUNCTION Verdict queue_ack_and_reset(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
-  scratch->output.flags = kAck;
+  Scratch& scratch = get_singleton(scratch_map);
+  scratch.output.flags = kAck;
   if (!substitute_output(packet)) return kDrop;
   packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kDeliver);
   call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS});
-  scratch->output.flags = kRst;
+  scratch.output.flags = kRst;
   return substitute_output(packet) ? redirect_to_backlog(packet, Stage::kDeliver) : kDrop;
 }
 
@@ -46,7 +45,6 @@ enum class OldSocket : uint32_t { kOtherHandshake, kOfOwnSyn, kOfReconstructedSy
 SYNTICK_BPF_FUNCTION int claim_removal(OldSocket socket) {
   constexpr uint32_t kPeriodMask = 0xfff;  // of 128 ms, so that a claim lapses
   const Context context;
-  if (!context) return false;
   const Segment& segment = context.scratch->segment;
   const uint64_t hash = hash_flow(context.state->hash_key, segment.flow,
                                   segment.acknowledgement + static_cast<uint32_t>(socket));
@@ -60,27 +58,27 @@ SYNTICK_BPF_FUNCTION int claim_removal(OldSocket socket) {
 
 // Queues the completion again, and turns the original into the RST that removes its tuple's old socket.
 SYNTICK_BPF_FUNCTION Verdict discard_socket(__sk_buff* packet, uint32_t reset_sequence, bool is_time_wait) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || !verify_checksums(packet)) return kDrop;
-  if (scratch->stage == Stage::kTupleFreed) {
+  Scratch& scratch = get_singleton(scratch_map);
+  if (!verify_checksums(packet)) return kDrop;
+  if (scratch.stage == Stage::kTupleFreed) {
     // An entry that missed the RST would take the reconstructed SYN past the rules for new connections.
     if (is_time_wait) apply_to_entry(packet, kExpireEntry);
     return defer_segment(packet, Reason::kServerFull);
   }
-  if (scratch->stage == Stage::kSynSent && reset_sequence == scratch->segment.sequence)
+  if (scratch.stage == Stage::kSynSent && reset_sequence == scratch.segment.sequence)
     record_half_open_socket();
   // Behind destination NAT, the old socket may become known only after the SYN.
-  if (!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting) release_handshake();
+  if (!is_first_admission(scratch.stage) && scratch.stage != Stage::kWaiting) release_handshake();
   const bool needs_ack = is_time_wait && insert_missing_entry(packet);
-  if (!requeue_copy(packet, *scratch, Stage::kTupleFreed, needs_ack ? kSecondPassFlag : 0))
+  if (!requeue_copy(packet, scratch, Stage::kTupleFreed, needs_ack ? kSecondPassFlag : 0))
     return defer_segment(packet, Reason::kServerFull);
   OldSocket socket = OldSocket::kOtherHandshake;
-  if (reset_sequence == scratch->segment.sequence) {
-    socket = scratch->stage == Stage::kSynSent ? OldSocket::kOfReconstructedSyn : OldSocket::kOfOwnSyn;
+  if (reset_sequence == scratch.segment.sequence) {
+    socket = scratch.stage == Stage::kSynSent ? OldSocket::kOfReconstructedSyn : OldSocket::kOfOwnSyn;
     update_handshake_flags(kHalfOpenRemoved);
   }
   if (!claim_removal(socket)) return kDrop;
-  scratch->output = {.flow = scratch->segment.flow, .sequence = reset_sequence, .flags = kRst};
+  scratch.output = {.flow = scratch.segment.flow, .sequence = reset_sequence, .flags = kRst};
   if (needs_ack) return queue_ack_and_reset(packet);
   return substitute_output(packet) ? kPass : kDrop;
 }

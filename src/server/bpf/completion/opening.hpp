@@ -30,7 +30,6 @@ extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(__sk_b
 SYNTICK_BPF_FUNCTION Verdict prepare_completion(__sk_buff* packet) {
   constexpr uint8_t kReservedAndAeMask = 0x0f;
   const Context context;
-  if (!context) return kDrop;
   Scratch* scratch = context.scratch;
   const Segment& segment = scratch->segment;
   const bool is_plain = segment.payload_size == 0 && segment.flags == kAck && !scratch->is_fragment &&

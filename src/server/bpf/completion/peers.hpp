@@ -34,8 +34,8 @@ SYNTICK_INLINE bool may_forward(Stage stage) { return stage == Stage::kArrived |
 // Always false without `peer`.
 SYNTICK_BPF_FUNCTION int is_completion_for_peers(__sk_buff* packet) {
   const Context context;
-  if (!context || find_scratch_for_peers() == nullptr ||
-      !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
+  if (find_scratch_for_peers() == nullptr || !context.scratch->segment.is_completion_candidate() ||
+      !update_keys(context)) {
     return false;
   }
   set_public_flow(context);
@@ -113,7 +113,7 @@ SYNTICK_BPF_FUNCTION Verdict claim_translated_handshake(__sk_buff* packet) {
 // The verdict for a segment that is left to a listener at which no cookie can open a connection.
 SYNTICK_BPF_FUNCTION Verdict pass_to_listener(__sk_buff* packet) {
   const Context context;
-  if (!context || find_scratch_for_peers() == nullptr) return kPass;
+  if (find_scratch_for_peers() == nullptr) return kPass;
   Scratch& scratch = *context.scratch;
   load_options(packet, context);
   bpf_sock* listener = find_socket(packet, scratch.segment.flow);

@@ -17,7 +17,6 @@ SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
 // False if it was recorded already.
 SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
-  if (!context) return false;
   const uint64_t fingerprint =
       compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   ReplayBucket* bucket = find_replay_bucket(fingerprint);
@@ -26,7 +25,6 @@ SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
 
 SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const Context context;
-  if (!context) return false;
   const uint64_t fingerprint =
       compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   const ReplayBucket* bucket = find_replay_bucket(fingerprint);

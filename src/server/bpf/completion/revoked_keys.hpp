@@ -12,25 +12,22 @@ SYNTICK_BPF_PERSISTENT(key_histories);
 
 // Takes no SlotKey, because the kernel refuses the BTF of a type with an operator.
 SYNTICK_BPF_FUNCTION int has_cookie_of(uint32_t history_version, uint32_t is_live, uint64_t index) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  const KeyHistories* histories = find_value(key_histories, 0);
-  if (scratch == nullptr || histories == nullptr) return false;
-  const KeyHistory& history = histories->histories[history_version & 1];
+  Scratch& scratch = get_singleton(scratch_map);
+  const KeyHistories& histories = get_singleton(key_histories);
+  const KeyHistory& history = histories.histories[history_version & 1];
   index = make_opaque(index % KeyHistory::kCapacity);  // the verifier needs the bound for either array
   const SlotKey* key = is_live != 0 ? &history.live_keys.keys[index] : &history.former_keys[index].key;
-  return decode_cookie(hash_flow(key->hash_key, scratch->public_flow, scratch->segment.sequence - 1),
-                       key->server, get_public_segment(*scratch), scratch->handshake);
+  return decode_cookie(hash_flow(key->hash_key, scratch.public_flow, scratch.segment.sequence - 1),
+                       key->server, get_public_segment(scratch), scratch.handshake);
 }
 
 // For a segment that no live key has validated. It hashes only briefly after a
 // revocation, because every forged ACK pays for that.
 SYNTICK_BPF_FUNCTION int has_revoked_cookie(uint32_t has_process) {
-  const Context context;
-  const KeyHistories* histories = find_value(key_histories, 0);
-  if (!context || histories == nullptr) return false;
-  const Scratch& scratch = *context.scratch;
-  const uint32_t version = histories->version & 1;
-  const KeyHistory& history = histories->histories[version];
+  const KeyHistories& histories = get_singleton(key_histories);
+  const Scratch& scratch = get_singleton(scratch_map);
+  const uint32_t version = histories.version & 1;
+  const KeyHistory& history = histories.histories[version];
   // The process records a change of the keys after the program has seen it.
   const bool is_outdated =
       has_process != 0 && history.live_keys.keys[0].hash_key != scratch.epoch.keys.keys[0].hash_key;

@@ -38,7 +38,6 @@ inline constexpr RateLimit kUnknownSegmentLimit{8000, 32'768};
 // Sets the retransmission record of the scratch's deferral.
 SYNTICK_BPF_FUNCTION int update_retransmission_record() {
   const Context context;
-  if (!context) return 0;
   context.scratch->deferral.retransmission = update_history(context, true);
   return 0;
 }
@@ -91,7 +90,6 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
 // waits for a greeting never repeats it. Any other forwarded segment shows that its client needs no repeat.
 SYNTICK_BPF_FUNCTION int update_repeat(__sk_buff* packet) {
   const Context context;
-  if (!context) return 0;
   Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
   if (scratch.awaits_peers) {
@@ -122,7 +120,6 @@ SYNTICK_BPF_PERSISTENT(deferral_set);
 // client's later segments match too.
 SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
   const Context context;
-  if (!context) return false;
   const Segment& segment = context.scratch->segment;
   const uint64_t fingerprint = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement);
   ReplayBucket* bucket = find_value(deferral_set, get_replay_bucket_index(fingerprint, kDeferralBucketCount));
@@ -133,7 +130,6 @@ SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
 // retransmit.
 SYNTICK_BPF_FUNCTION Verdict defer_segment(__sk_buff* packet, Reason reason) {
   const Context context;
-  if (!context) return kDrop;
   mark_tuple_used();  // so that the client's RST is recorded
   Scratch& scratch = *context.scratch;
   // Retransmissions must not take the room of a completion that comes only once.
@@ -158,7 +154,6 @@ SYNTICK_INLINE Verdict request_reset(Scratch& scratch) {
 // under a key that is about to arrive.
 SYNTICK_BPF_FUNCTION int sample_outside_segment(__sk_buff* packet) {
   const Context context;
-  if (!context) return false;
   Scratch& scratch = *context.scratch;
   return is_first_admission(scratch.stage) && is_bare_ack(scratch.segment) &&
          is_unicast_source(scratch.segment.flow.source) &&
@@ -169,7 +164,6 @@ SYNTICK_BPF_FUNCTION int sample_outside_segment(__sk_buff* packet) {
 // For a segment with neither a socket nor a cookie, which Linux would reset.
 SYNTICK_BPF_FUNCTION Verdict sample_unknown_segment(__sk_buff* packet) {
   const Context context;
-  if (!context) return kPass;
   Scratch& scratch = *context.scratch;
   // A client answers an RST beyond its next sequence number with one ACK (RFC 5961), and never repeats that.
   if (follows_abort(scratch.segment)) {

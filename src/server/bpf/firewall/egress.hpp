@@ -28,7 +28,7 @@ SYNTICK_INLINE void set_syn_in_flight(bool is_in_flight) {
 
 SYNTICK_BPF_FUNCTION uint64_t hash_handshake(const bpf::Words<Flow>* flow, uint32_t sequence) {
   const Context context;
-  return !context || flow == nullptr ? 0 : hash_syn(context.state->hash_key, bpf::get_value(flow), sequence);
+  return flow == nullptr ? 0 : hash_syn(context.state->hash_key, bpf::get_value(flow), sequence);
 }
 
 SYNTICK_INLINE SynRecord read_syn_record(SynVerdictTable& table, const Scratch& scratch) {
@@ -38,10 +38,8 @@ SYNTICK_INLINE SynRecord read_syn_record(SynVerdictTable& table, const Scratch& 
 
 // Lets a later completion open the current packet's connection, if its SYN was accepted.
 SYNTICK_BPF_FUNCTION int release_handshake() {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
-  if (scratch == nullptr || table == nullptr) return 0;
-  const SynRecord record = read_syn_record(*table, *scratch);
+  const Scratch& scratch = get_singleton(scratch_map);
+  const SynRecord record = read_syn_record(get_singleton(syn_verdicts), scratch);
   return record.get_verdict() == SynVerdict::kAccepted && record.set_verdict(SynVerdict::kAcceptedEarlier);
 }
 
@@ -50,9 +48,9 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
   constexpr uint8_t kProtocolIcmp = 1;
   constexpr uint8_t kProtocolIcmpv6 = 58;
   constexpr uint32_t kIcmpHeaderSize = 8;
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  SynVerdictTable& table = get_singleton(syn_verdicts);
   Headers headers;
-  if (table == nullptr || !load_packet_headers(packet, headers)) return false;
+  if (!load_packet_headers(packet, headers)) return false;
   const bool is_ipv4 = headers.flow.is_ipv4();
   const bool is_error = headers.protocol == (is_ipv4 ? kProtocolIcmp : kProtocolIcmpv6);
   if (is_error) {  // it quotes the SYN
@@ -64,7 +62,7 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
     if (!headers.is_tcp() || (headers.flags & (kSyn | kRst)) == 0) return false;
     headers.flow = headers.flow.get_reverse();
   }
-  const SynRecord record(*table, hash_handshake(bpf::get_words(headers.flow), headers.acknowledgement));
+  const SynRecord record(table, hash_handshake(bpf::get_words(headers.flow), headers.acknowledgement));
   if (record.get_verdict() != SynVerdict::kPending) return false;
   return (!is_error && (headers.flags & kRst) == 0) || record.set_verdict(SynVerdict::kRejected);
 }
@@ -90,16 +88,16 @@ SYNTICK_BPF_FUNCTION Verdict handle_syn_ack(__sk_buff* packet) {
   Headers headers;
   if (!load_packet_headers(packet, headers) || !headers.is_tcp() || (headers.flags & kSyn) == 0) return kPass;
   bpf_sock* socket = packet->sk;
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (socket == nullptr || state == nullptr) return kPass;
+  ConntrackState& state = get_singleton(conntrack_state);
+  if (socket == nullptr) return kPass;
   const Flow& flow = headers.flow = headers.flow.get_reverse();
   const Flow local_flow = get_socket_flow(socket, flow.is_ipv4());
   // The opening ACK would have the translated source, which Linux takes for a forgery if it is local.
   if (local_flow.source != flow.source) erase_rewritten_handshake(flow);
-  if (!state->has_translated_flows &&
+  if (!state.has_translated_flows &&
       (local_flow.destination != flow.destination || local_flow.destination_port != flow.destination_port) &&
       find_value(rewritten_syns, flow) != nullptr) {
-    state->has_translated_flows = true;
+    state.has_translated_flows = true;
   }
   rewrite_syn_ack(packet, bpf::get_words(flow));
   if (take_stray_completion(flow, 0, false)) return submit_stray_completion(packet);
@@ -144,8 +142,7 @@ SYNTICK_BPF_SECTION("tc") Verdict syntick_egress(__sk_buff* packet) {
   if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0) {
     if (const Verdict verdict = handle_reset(packet); verdict != kPass) return verdict;
   }
-  const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
-  return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
+  return get_singleton(syn_in_flight) != 0 && record_answered_syn(packet) ? kDrop : kPass;
 }
 
 }  // namespace syntick::server

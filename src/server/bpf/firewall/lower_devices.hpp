@@ -54,44 +54,43 @@ SYNTICK_BPF_FUNCTION int enter_device(uint64_t device_address) {
   constexpr uint32_t kBridge = __builtin_bswap32(0x6272'6964);
   constexpr uint32_t kVxlan = __builtin_bswap32(0x7678'6c61);
   constexpr uint32_t kMacsec = __builtin_bswap32(0x6d61'6373);
-  DeviceSearch* search = find_value(device_search, 0);
+  DeviceSearch& search = get_singleton(device_search);
   const auto* device = reinterpret_cast<const net_device*>(device_address);
   const list_head& devices = SYNTICK_READ_KERNEL(device->adj_list.lower);
-  if (search == nullptr || copy_from_kernel(devices.next) == &devices) [[likely]]
+  if (copy_from_kernel(devices.next) == &devices) [[likely]]
     return 0;
   const rtnl_link_ops* operations = copy_from_kernel(SYNTICK_READ_KERNEL(device->rtnl_link_ops));
   const char* name = copy_from_kernel(SYNTICK_READ_KERNEL(operations->kind));
   const uint32_t kind = copy_from_kernel(*reinterpret_cast<const uint32_t*>(name));
   if (kind == kBridge) {
-    search->has_bridge = true;
+    search.has_bridge = true;
     const net* host =
         copy_from_kernel(SYNTICK_READ_KERNEL(reinterpret_cast<const net_device*>(device)->nd_net.net));
-    if (has_bridge_chain(reinterpret_cast<uint64_t>(host))) search->obstacles |= kBridgeChain;
+    if (has_bridge_chain(reinterpret_cast<uint64_t>(host))) search.obstacles |= kBridgeChain;
   }
-  const uint64_t depth = make_opaque(search->depth);
+  const uint64_t depth = make_opaque(search.depth);
   if (kind == kVxlan || kind == kMacsec || depth >= DeviceSearch::kMaxDepth) return 0;
-  search->list_heads[depth] = search->list_nodes[depth] = reinterpret_cast<uint64_t>(&devices);
-  search->depth = depth + 1;
+  search.list_heads[depth] = search.list_nodes[depth] = reinterpret_cast<uint64_t>(&devices);
+  search.depth = depth + 1;
   return 0;
 }
 
 // Returns false at the end of the search.
 SYNTICK_BPF_FUNCTION int visit_next_device() {
-  DeviceSearch* search = find_value(device_search, 0);
-  if (search == nullptr) return false;
-  const uint64_t index = make_opaque(search->depth - 1);
+  DeviceSearch& search = get_singleton(device_search);
+  const uint64_t index = make_opaque(search.depth - 1);
   if (index >= DeviceSearch::kMaxDepth) return false;
-  const uint64_t node = copy_from_kernel(*reinterpret_cast<const uint64_t*>(search->list_nodes[index]));
-  if (node == search->list_heads[index] || node == 0) {
-    search->depth = index;
+  const uint64_t node = copy_from_kernel(*reinterpret_cast<const uint64_t*>(search.list_nodes[index]));
+  if (node == search.list_heads[index] || node == 0) {
+    search.depth = index;
     return true;
   }
-  search->list_nodes[index] = node;
+  search.list_nodes[index] = node;
   const netdev_adjacent* link = nullptr;
   link = reinterpret_cast<const netdev_adjacent*>(
       node - __builtin_preserve_field_info(link->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
   const auto device_address = reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(link->dev)));
-  if (has_ingress_chain(device_address)) search->obstacles |= kLowerIngressChain;
+  if (has_ingress_chain(device_address)) search.obstacles |= kLowerIngressChain;
   enter_device(device_address);
   return true;
 }
@@ -100,31 +99,29 @@ SYNTICK_BPF_FUNCTION int visit_next_device() {
 SYNTICK_BPF_FUNCTION uint32_t find_host_obstacles(__sk_buff* packet) {
   constexpr uint32_t kMaxStepCount = 2048;     // twice the ports of a bridge
   constexpr uint8_t kBridgeExtensionMask = 1;  // SKB_EXT_BRIDGE_NF is the first extension
-  DeviceSearch* search = find_value(device_search, 0);
-  if (search == nullptr) return 0;
-  search->depth = search->obstacles = search->has_bridge = 0;
+  DeviceSearch& search = get_singleton(device_search);
+  search.depth = search.obstacles = search.has_bridge = 0;
   const auto* buffer = static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet));
   enter_device(reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(buffer->dev))));
   for (uint32_t count = 0; count < kMaxStepCount && visit_next_device();) ++count;
   const Context context;
-  if (!context) return 0;
   // Only a packet from the wire shows that it has passed br_netfilter.
-  if (search->has_bridge &&
+  if (search.has_bridge &&
       ((SYNTICK_READ_KERNEL(buffer->active_extensions) & kBridgeExtensionMask) != 0 ||
        (context.scratch->is_self_test && context.configuration->self_test.has_bridge_netfilter)) &&
       has_ip_rules(packet)) {
-    search->obstacles |= kBridgeNetfilter;
+    search.obstacles |= kBridgeNetfilter;
   }
-  context.get_observations().add_obstacles(context.scratch->segment.flow.source, search->obstacles);
-  return search->obstacles;
+  context.get_observations().add_obstacles(context.scratch->segment.flow.source, search.obstacles);
+  return search.obstacles;
 }
 
 // For a SYN, which must get no cookie that its completion would be refused. A flood costs one search a tick.
 SYNTICK_INLINE void sample_host_obstacles(__sk_buff* packet) {
-  DeviceSearch* search = find_value(device_search, 0);
+  DeviceSearch& search = get_singleton(device_search);
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  if (search == nullptr || search->syn_jiffies == jiffies) return;
-  if (find_host_obstacles(packet) == 0) search->syn_jiffies = jiffies;
+  if (search.syn_jiffies == jiffies) return;
+  if (find_host_obstacles(packet) == 0) search.syn_jiffies = jiffies;
 }
 
 }  // namespace syntick::server

@@ -33,29 +33,27 @@ SYNTICK_INLINE bool has_checked_ruleset(auto* packet, const FirewallState& firew
 }
 
 SYNTICK_INLINE ObserverState inspect_observer(auto* packet) {
-  const SharedState* state = find_value(admission_state, 0);
-  const Scratch* scratch = find_value(scratch_map, 0);
-  const FirewallState* firewall = find_value(firewall_state, 0);
-  if (state == nullptr || scratch == nullptr || firewall == nullptr) return ObserverState::kUnavailable;
+  const SharedState& state = get_singleton(admission_state);
+  const Scratch& scratch = get_singleton(scratch_map);
+  const FirewallState& firewall = get_singleton(firewall_state);
   if (!has_observer_socket(kSynListener)) return ObserverState::kUnavailable;
   const int64_t now_ms = read_boot_time_ms();
   const bool has_process =
-      scratch->is_self_test || (has_heartbeat(*state, now_ms) && has_observer_socket(kProcessSocket));
-  const int priority = firewall->observer_priorities[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
+      scratch.is_self_test || (has_heartbeat(state, now_ms) && has_observer_socket(kProcessSocket));
+  const int priority = firewall.observer_priorities[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
   if (priority == 0 || !has_hook_with_priority(get_ip_hooks<kInput>(packet), priority))
     return has_process ? ObserverState::kPending : ObserverState::kUnavailable;
-  return has_process || has_checked_ruleset(packet, *firewall) ? ObserverState::kReady
-                                                               : ObserverState::kUnavailable;
+  return has_process || has_checked_ruleset(packet, firewall) ? ObserverState::kReady
+                                                              : ObserverState::kUnavailable;
 }
 
 // False if a cookie's completion would have to wait for the next process. `get_hooks()` returns the HookMask
 // of the current packet, and `get_observer()` its inspect_observer().
 SYNTICK_INLINE bool can_observe_verdicts(auto get_hooks, auto get_observer) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
+  Scratch& scratch = get_singleton(scratch_map);
   // A flood costs one check per tick and address family.
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  uint64_t& checked_jiffies = scratch->observer_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
+  uint64_t& checked_jiffies = scratch.observer_jiffies[scratch.segment.flow.is_ipv4() ? 1 : 0];
   if (checked_jiffies == jiffies) return true;
   if (get_hooks() != 0 && get_observer() == ObserverState::kUnavailable) return false;
   checked_jiffies = jiffies;

@@ -12,11 +12,10 @@ enum Sender : uint32_t { kClient, kServer };
 // Sets the scratch's output to the handshake's segment with `flags`.
 SYNTICK_BPF_FUNCTION int reconstruct_segment(uint32_t sender, uint32_t flags) {
   constexpr uint8_t kDscpMask = 0xfc;
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  const Segment& completion = scratch->segment;
-  const Handshake& handshake = scratch->handshake;
-  Segment& output = scratch->output;
+  Scratch& scratch = get_singleton(scratch_map);
+  const Segment& completion = scratch.segment;
+  const Handshake& handshake = scratch.handshake;
+  Segment& output = scratch.output;
   output = completion;
   output.flags = flags;
   output.traffic_class &= kDscpMask;
@@ -29,7 +28,7 @@ SYNTICK_BPF_FUNCTION int reconstruct_segment(uint32_t sender, uint32_t flags) {
       handshake.client_mss == kMinMssIpv4 && handshake.syn_timestamp == 0 && handshake.sack_permitted;
   output.options.mss = is_rounded ? kLowestRangeEnd : handshake.client_mss;
   if (sender == kServer) {
-    output.flow = scratch->tracked.local_flow.get_reverse();
+    output.flow = scratch.tracked.local_flow.get_reverse();
     output.sequence = completion.acknowledgement;
     output.acknowledgement = completion.sequence;
     output.window = (flags & kSyn) != 0 ? handshake.server.window : 1;  // conntrack keeps the largest
@@ -49,9 +48,8 @@ SYNTICK_BPF_FUNCTION int reconstruct_segment(uint32_t sender, uint32_t flags) {
 
 // Like serialize_output(), with the options of a SYN. Returns the packet's size.
 SYNTICK_BPF_FUNCTION uint32_t serialize_handshake_segment() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  Segment segment = scratch->output;
+  Scratch& scratch = get_singleton(scratch_map);
+  Segment segment = scratch.output;
   segment.payload_size = 0;
   // Rules may fingerprint a SYN, so the order is that of Linux, or without timestamps that of Windows.
   const TcpOptions& options = segment.options;
@@ -65,15 +63,15 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_handshake_segment() {
   if (options.has_window_scale) encoded.append_word(kWindowScaleWord | options.window_scale);
   if (options.sack_permitted && !options.has_timestamps) encoded.append_word(kSackWord);
   encoded.size = make_opaque(encoded.size) & 0x1c;  // bounds the loops for the verifier
-  uint8_t* ip = scratch->output_bytes;
+  uint8_t* ip = scratch.output_bytes;
   const uint32_t size = write_segment(segment, encoded, nullptr, ip);
   // The identification or flow label follows from the completion's.
   if (segment.flow.is_ipv4()) {
-    store_be16(ip + 4, load_be16(scratch->bytes + 4) - 1);
+    store_be16(ip + 4, load_be16(scratch.bytes + 4) - 1);
     store_be16(ip + 10, 0);
     store_raw(ip + 10, finish_checksum(sum_bytes(ip, kIpv4HeaderSize)));
   } else {
-    store_be32(ip, load_be32(ip) | (load_be32(scratch->bytes) & 0xf'ffff));
+    store_be32(ip, load_be32(ip) | (load_be32(scratch.bytes) & 0xf'ffff));
   }
   return size;
 }
@@ -92,7 +90,6 @@ SYNTICK_INLINE void bypass_loopback_rps(__sk_buff* packet) { packet->queue_mappi
 SYNTICK_BPF_FUNCTION int make_broadcast(__sk_buff* packet) {
   constexpr uint32_t kMaxTcpSize = 40;  // of a reconstructed segment
   const Context context;
-  if (!context) return false;
   // IP discards the padding. The packet cannot end before its old TCP header.
   const uint32_t size = kEthernetHeaderSize + context.scratch->segment.tcp_offset + kMaxTcpSize;
   const uint16_t header[] = {0xffff, 0xffff, 0xffff, 0, 0, 0, static_cast<uint16_t>(packet->protocol)};
@@ -104,11 +101,10 @@ SYNTICK_BPF_FUNCTION int make_broadcast(__sk_buff* packet) {
 }
 
 SYNTICK_BPF_FUNCTION int store_broadcast_segment(__sk_buff* packet, uint32_t sender, uint32_t flags) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
+  Scratch& scratch = get_singleton(scratch_map);
   reconstruct_segment(sender, flags);
   const uint64_t size = bpf::clamp_size<1, sizeof(Scratch::output_bytes)>(serialize_handshake_segment());
-  return call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, scratch->output_bytes, size,
+  return call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, scratch.output_bytes, size,
                                                uint64_t{BPF_F_RECOMPUTE_CSUM}) == 0;
 }
 

@@ -11,7 +11,6 @@ namespace syntick::server {
 // the reason if the result is false.
 SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
   const Context context;
-  if (!context) return false;
   const Endpoint& endpoint = context.configuration->self_test.listener;
   bpf_sock* socket = find_socket(packet, {context.scratch->segment.flow.source, endpoint.address,
                                           kFirstSelfTestPort + kSelfTestPortCount, endpoint.port});
@@ -29,10 +28,10 @@ SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
 // Requests what a client may need although the self-test does not, as if NAT forwards only its source.
 SYNTICK_BPF_FUNCTION int request_prerequisites(__sk_buff* packet) {
   constexpr int kDefragmentationPriority = -400;
-  FirewallState* firewall = find_value(firewall_state, 0);
+  FirewallState& firewall = get_singleton(firewall_state);
   const uint32_t hooks = find_hooks(packet);
-  if (firewall == nullptr || hooks == 0) return 0;
-  bool* is_requested = firewall->is_requested[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
+  if (hooks == 0) return 0;
+  bool* is_requested = firewall.is_requested[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
   is_requested[kObserver] = true;
   if ((hooks & kNatHook) != 0) is_requested[kNotrackTable] = true;
   const auto is_raw_table = [](const nf_hook_ops* hook) __attribute__((always_inline)) {
@@ -50,16 +49,15 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   constexpr int kRawPriority = -300;
   constexpr int kManglePriority = -150;
   constexpr int kSynProxyPriority = INT32_MAX - 1;  // in IPv6's INPUT, conntrack has it too
-  Settings* configuration = find_value(settings, 0);
-  if (configuration == nullptr) return 0;
+  Settings& configuration = get_singleton(settings);
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
-  configuration->self_test.table_hooks[is_ipv4] =
+  configuration.self_test.table_hooks[is_ipv4] =
       ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) |
       (has_module_hook(prerouting, kManglePriority) ? kMangleTableHook : 0) |
       (has_module_hook(prerouting, kRawPriority) ? kRawTableHook : 0) |
       (has_module_hook(get_ip_hooks<kPostrouting>(packet), kSynProxyPriority) ? kSynProxyHook : 0) |
-      (configuration->is_in_container && has_translating_peer(packet) ? kHostNatHook : 0);
+      (configuration.is_in_container && has_translating_peer(packet) ? kHostNatHook : 0);
   return 0;
 }
 
@@ -67,8 +65,8 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
 // conntrack entry.
 SYNTICK_BPF_FUNCTION int is_stale_self_test() {
   const Context context;
-  return !context || context.scratch->segment.sequence !=
-                         context.configuration->self_test.sequences[context.scratch->service_index];
+  return context.scratch->segment.sequence !=
+         context.configuration->self_test.sequences[context.scratch->service_index];
 }
 
 // Instead of confirming the connection, which the process closes without a segment.

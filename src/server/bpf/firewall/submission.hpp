@@ -18,7 +18,6 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
 // For the substitute of the current packet. Has its verdict recorded as that on the handshake's SYN.
 SYNTICK_BPF_FUNCTION Verdict observe_syn(__sk_buff* packet) {
   const Context context;
-  if (!context) return kDrop;
   const Segment& completion = context.scratch->segment;
   context.count_packet(Steering::kSynSubmitted);
   packet->tc_index = (find_hooks(packet) & kNatHook) != 0 ? kForwardedSynIndex : 0;
@@ -30,11 +29,10 @@ SYNTICK_BPF_FUNCTION Verdict observe_syn(__sk_buff* packet) {
 
 // For a reconstructed SYN that has left a half-open socket, because its observer ended meanwhile.
 SYNTICK_BPF_FUNCTION int record_half_open_socket() {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
-  if (scratch == nullptr || table == nullptr) return false;
+  const Scratch& scratch = get_singleton(scratch_map);
+  SynVerdictTable& table = get_singleton(syn_verdicts);
   set_syn_in_flight(false);
-  return read_syn_record(*table, *scratch).claim_entry(SynVerdict::kAcceptedEarlier, scratch->now_ms);
+  return read_syn_record(table, scratch).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
 }
 
 }  // namespace syntick::server

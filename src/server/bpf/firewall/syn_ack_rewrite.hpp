@@ -57,7 +57,7 @@ SYNTICK_INLINE bool adopt_half_open_socket(__sk_buff* packet, bpf_sock* socket, 
 // True if the rules have shown the host to be unsupported since the SYN arrived, perhaps by that very SYN.
 SYNTICK_BPF_FUNCTION int has_met_obstacle(const bpf::Words<Flow>* client_flow) {
   const Context context;
-  if (!context || client_flow == nullptr) return false;
+  if (client_flow == nullptr) return false;
   const Flow& flow = bpf::get_value(client_flow);
   const ServiceMatch match =
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
@@ -130,7 +130,6 @@ SYNTICK_BPF_FUNCTION int may_cross_repeated_syn(__sk_buff* packet, const bpf::Wo
     return false;
   }
   const Context context;
-  if (!context) return false;
   const ServiceSettings& services = context.get_service_settings();
   const ServiceMatch match =
       services.services.find_service(client_flow.destination, client_flow.destination_port);

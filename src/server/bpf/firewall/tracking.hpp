@@ -9,12 +9,12 @@ namespace syntick::server {
 
 // True if the scratch's `tracked` has followed a listener's SYN-ACK, or the RST for its half-open socket.
 SYNTICK_BPF_FUNCTION int needs_resynchronization() {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || scratch->tracked.is_reply) return false;
-  const TrackedFlow& tracked = scratch->tracked;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (scratch.tracked.is_reply) return false;
+  const TrackedFlow& tracked = scratch.tracked;
   return (tracked.tcp_state == TCP_CONNTRACK_CLOSE ||
           (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
-           tracked.server_end != scratch->segment.acknowledgement)) &&
+           tracked.server_end != scratch.segment.acknowledgement)) &&
          has_handshake_flag(kHalfOpenRemoved);
 }
 
@@ -39,7 +39,7 @@ SYNTICK_BPF_FUNCTION int disguise_syn(__sk_buff* packet) {
 // `includes_ack`, the entry of the SYN also gets the ACK, which will open the connection without it.
 SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage stage, int includes_ack) {
   const Context context;
-  if (!context || !make_broadcast(packet)) return kDrop;
+  if (!make_broadcast(packet)) return kDrop;
   const Scratch* scratch = context.scratch;
   uint32_t interface_index = packet->ifindex;
   // NAT rules depend on the interface, so a pickup on the loopback device would get another translation.
@@ -77,15 +77,14 @@ SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage
 // Sets the scratch's output to the bare ACK that opens the connection, and gives the packet the priority of
 // the scratch's OpeningMethod. Returns whether the output has the translation that NAT will not apply.
 SYNTICK_BPF_FUNCTION int apply_opening_method(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  scratch->output = scratch->segment;
-  scratch->output.flags = kAck;
-  if (scratch->opening_method == OpeningMethod::kPlain) return false;
-  const bool is_tracked = scratch->opening_method == OpeningMethod::kTracked;
+  Scratch& scratch = get_singleton(scratch_map);
+  scratch.output = scratch.segment;
+  scratch.output.flags = kAck;
+  if (scratch.opening_method == OpeningMethod::kPlain) return false;
+  const bool is_tracked = scratch.opening_method == OpeningMethod::kTracked;
   packet->priority = is_tracked ? kTrackedPriority : kUntrackedPriority;
-  if ((scratch->tracked.status & (is_tracked ? IPS_SRC_NAT : IPS_NAT_MASK)) == 0) return false;
-  scratch->output.flow = is_tracked ? scratch->opening_flow : scratch->tracked.local_flow;
+  if ((scratch.tracked.status & (is_tracked ? IPS_SRC_NAT : IPS_NAT_MASK)) == 0) return false;
+  scratch.output.flow = is_tracked ? scratch.opening_flow : scratch.tracked.local_flow;
   return true;
 }
 

@@ -91,13 +91,12 @@ inline constexpr uint32_t kReversedEntryTimeoutMs = 10'000;  // until its next p
 
 // Returns false if the current packet has no entry in `zone`.
 SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_t action) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
+  Scratch& scratch = get_singleton(scratch_map);
   bpf_ct_opts options;
-  const Flow& flow = zone == kOpeningZone ? scratch->opening_flow : scratch->segment.flow;
+  const Flow& flow = zone == kOpeningZone ? scratch.opening_flow : scratch.segment.flow;
   nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, flow, zone, options);
   if (entry == nullptr) return false;
-  TrackedFlow& tracked = scratch->tracked;
+  TrackedFlow& tracked = scratch.tracked;
   bool is_found = true;
   if (action == kFindEstablishedEntry) {
     is_found = SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
@@ -108,7 +107,7 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   } else {
     const uint32_t original_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[0].td_end);
     const uint32_t reply_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[1].td_end);
-    tracked = {.local_flow = scratch->segment.flow,
+    tracked = {.local_flow = scratch.segment.flow,
                .status = static_cast<uint32_t>(SYNTICK_READ_KERNEL(entry->status)),
                .mark = SYNTICK_READ_KERNEL(entry->mark),
                .client_end = options.dir == 0 ? original_end : reply_end,
@@ -141,20 +140,19 @@ SYNTICK_INLINE bool apply_to_entry(__sk_buff* packet, uint32_t action) {
 
 // True for a session that SYNPROXY opened before its rule was removed. Its acknowledgements fit no socket.
 SYNTICK_BPF_FUNCTION int is_shifted_flow(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  return scratch != nullptr && (find_hooks(packet) & kConntrackHook) != 0 &&
-         apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0;
+  const Scratch& scratch = get_singleton(scratch_map);
+  return (find_hooks(packet) & kConntrackHook) != 0 && apply_to_entry(packet, kReadEntry) &&
+         (scratch.tracked.status & IPS_SEQ_ADJUST) != 0;
 }
 
 // Returns whether the host tracks connections, and the current packet has had no entry until now. Conntrack
 // picks the connection up from the next ACK, and calls it established.
 SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
   constexpr uint32_t kTimeoutMs = 100;  // until its first packet
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (find_hooks(packet) & kConntrackHook) == 0 || apply_to_entry(packet, kReadEntry))
-    return false;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if ((find_hooks(packet) & kConntrackHook) == 0 || apply_to_entry(packet, kReadEntry)) return false;
   bpf_ct_opts options;
-  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch->segment.flow, 0, options);
+  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch.segment.flow, 0, options);
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kTimeoutMs);
   bpf_ct_set_status(entry, IPS_SEEN_REPLY);
@@ -167,10 +165,9 @@ SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
 // Inserts the entry of the scratch's `opening_flow` into kOpeningZone, with the server as its originator, and
 // the destination and the mark of its `tracked`.
 SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  const TrackedFlow& tracked = scratch->tracked;
-  const Flow& flow = scratch->segment.flow;
+  const Scratch& scratch = get_singleton(scratch_map);
+  const TrackedFlow& tracked = scratch.tracked;
+  const Flow& flow = scratch.segment.flow;
   delete_entry(packet, kOpeningZone);
   bpf_ct_opts options;
   nf_conn* entry =
@@ -198,9 +195,9 @@ SYNTICK_INLINE bool has_connection(__sk_buff* packet, const TrackedFlow& tracked
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
-  const TrackedFlow& tracked = scratch->tracked;
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (!apply_to_entry(packet, kReadEntry)) return false;
+  const TrackedFlow& tracked = scratch.tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return true;
   if (has_handshake_flag(kAwaitsOpening)) return has_connection(packet, tracked);

@@ -42,9 +42,8 @@ SYNTICK_INLINE void judge_prerouting(sk_buff* packet) {
   const bool is_translated = is_new_connection(packet) && has_status(entry, IPS_DST_NAT);
   if (!is_proxied && !has_zone && !is_translated) [[likely]]
     return;
-  Settings* configuration = bpf::find_value(settings, 0);
-  if (configuration == nullptr || !configuration->interfaces.contains(SYNTICK_READ_KERNEL(packet->skb_iif)))
-    return;
+  Settings& configuration = bpf::get_singleton(settings);
+  if (!configuration.interfaces.contains(SYNTICK_READ_KERNEL(packet->skb_iif))) return;
   Headers headers;
   if (entry != nullptr) {
     entry = SYNTICK_CAST_KERNEL(nf_conn, entry);
@@ -53,7 +52,7 @@ SYNTICK_INLINE void judge_prerouting(sk_buff* packet) {
   } else if (!load_netfilter_headers(packet, headers)) {
     return;
   }
-  ServiceObservations* observations = find_observations(*configuration, headers.flow);
+  ServiceObservations* observations = find_observations(configuration, headers.flow);
   if (!headers.is_tcp() || observations == nullptr) return;
   observations->add_obstacles(headers.flow.source,
                               (is_proxied ? kTransparentProxy : 0) | (has_zone ? kConntrackZone : 0));
@@ -64,9 +63,8 @@ SYNTICK_INLINE void judge_prerouting(sk_buff* packet) {
 // For an outgoing TCP segment without a socket. Unlike Linux's own cookies, SYNPROXY's offer no window.
 SYNTICK_INLINE void judge_reply(const Headers& headers) {
   if ((headers.flags & (kSyn | kAck)) != (kSyn | kAck) || headers.window != 0) return;
-  Settings* configuration = bpf::find_value(settings, 0);
-  if (configuration == nullptr) return;
-  if (ServiceObservations* observations = find_observations(*configuration, headers.flow.get_reverse()))
+  Settings& configuration = bpf::get_singleton(settings);
+  if (ServiceObservations* observations = find_observations(configuration, headers.flow.get_reverse()))
     observations->add_obstacles(headers.flow.destination, kSynProxy);
 }
 

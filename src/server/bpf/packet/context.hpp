@@ -13,6 +13,7 @@ namespace syntick::server {
 
 using bpf::call_helper;
 using bpf::find_value;
+using bpf::get_singleton;
 using bpf::make_opaque;
 using bpf::Map;
 
@@ -118,18 +119,15 @@ SYNTICK_INLINE int64_t read_boot_time_ms() {
 }
 
 struct Context {
-  SharedState* state = find_value(admission_state, 0);
-  Settings* configuration = find_value(settings, 0);
-  Scratch* scratch = find_value(scratch_map, 0);
-  CpuCounts* cpu_counts = find_value(counts, get_counts_index());
+  SharedState* state = &get_singleton(admission_state);
+  Settings* configuration = &get_singleton(settings);
+  Scratch* scratch = &get_singleton(scratch_map);
+  CpuCounts* cpu_counts = &bpf::get_element(counts, get_counts_index());
 
   SYNTICK_INLINE Context() = default;
 
-  // Always true, but the verifier must see it checked.
-  SYNTICK_INLINE explicit operator bool() const { return state && configuration && scratch && cpu_counts; }
-
   SYNTICK_INLINE uint32_t get_counts_index() const {
-    if (scratch != nullptr && configuration != nullptr && scratch->is_self_test) [[unlikely]]
+    if (scratch->is_self_test) [[unlikely]]
       return configuration->cpu_count;
     return call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>();
   }
@@ -175,9 +173,7 @@ struct Context {
 
 // Of a service interface.
 SYNTICK_BPF_FUNCTION uint32_t find_link_header_size(uint32_t interface_index) {
-  const Settings* configuration = find_value(settings, 0);
-  if (configuration == nullptr) return 0;
-  const InterfaceTable& interfaces = configuration->interfaces;
+  const InterfaceTable& interfaces = get_singleton(settings).interfaces;
   return interfaces
       .link_header_sizes[make_opaque(interfaces.find_position(interface_index)) % kMaxInterfaceCount];
 }

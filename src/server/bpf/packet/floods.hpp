@@ -46,12 +46,12 @@ SYNTICK_INLINE void note_segment_flood() {
 
 // Call before Linux may create a socket for the current packet.
 SYNTICK_BPF_FUNCTION int mark_tuple_used() {
-  FloodState* floods = find_value(flood_state, 0);
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (floods == nullptr || scratch == nullptr || floods->tracks_tuples == 0) return 0;
-  const Flow& flow = scratch->segment.flow;
+  FloodState& floods = get_singleton(flood_state);
+  const Scratch& scratch = get_singleton(scratch_map);
+  if (floods.tracks_tuples == 0) return 0;
+  const Flow& flow = scratch.segment.flow;
   const uint32_t index = TupleBitmap::get_index(flow.source.words[3], flow.source_port);
-  for (TupleBitmap& bitmap : floods->used_tuples)
+  for (TupleBitmap& bitmap : floods.used_tuples)
     __sync_fetch_and_or(&bitmap.words[index / 64], uint64_t{1} << index % 64);
   return 0;
 }

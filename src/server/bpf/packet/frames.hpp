@@ -26,11 +26,10 @@ SYNTICK_INLINE uint8_t* get_tcp_header(Scratch& scratch) {
 
 // Sets the segment's options from the copy. False if they are malformed.
 SYNTICK_BPF_FUNCTION int parse_any_options() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  Segment& segment = scratch->segment;
+  Scratch& scratch = get_singleton(scratch_map);
+  Segment& segment = scratch.segment;
   const uint32_t size = make_opaque<uint32_t>(segment.payload_offset - segment.tcp_offset - kTcpHeaderSize);
-  return size <= kMaxTcpOptionsSize && parse_tcp_options(get_tcp_header(*scratch) + kTcpHeaderSize, size,
+  return size <= kMaxTcpOptionsSize && parse_tcp_options(get_tcp_header(scratch) + kTcpHeaderSize, size,
                                                          segment.options) == ParseStatus::kOk;
 }
 
@@ -56,7 +55,6 @@ SYNTICK_INLINE uint16_t get_partial_checksum(const Flow& flow, uint32_t tcp_size
 // fragment, an aggregate of checked segments, or a packet that has not left its sender's machine.
 SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
   const Context context;
-  if (!context) return false;
   Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
   const uint64_t size = make_opaque<uint64_t>(segment.payload_offset + segment.payload_size);
@@ -84,8 +82,7 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
 // For a segment that is not copied yet. A bit error may have set its RST flag, for example.
 SYNTICK_BPF_FUNCTION int copy_and_verify(__sk_buff* packet) {
   const Context context;
-  return context && copy_packet(packet, context, context.scratch->segment.payload_offset) &&
-         verify_checksums(packet);
+  return copy_packet(packet, context, context.scratch->segment.payload_offset) && verify_checksums(packet);
 }
 
 // For a copied segment without IP options or payload; false for any other. True if its sender has finished
@@ -111,7 +108,7 @@ SYNTICK_INLINE bool has_finished_checksums(Scratch& scratch) {
 // IP packet between the same addresses, in either direction.
 SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_outgoing) {
   const Context context;
-  if (!context || size > sizeof(Scratch::output_bytes) || make_opaque(size) == 0) return false;
+  if (size > sizeof(Scratch::output_bytes) || make_opaque(size) == 0) return false;
   Scratch& scratch = *context.scratch;
   uint8_t* bytes = scratch.output_bytes;
   const uint32_t link_size = context.scratch->link_header_size;
@@ -140,12 +137,11 @@ SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_o
 // Writes the scratch's output segment, with no option but timestamps, to its output bytes. Its payload is
 // empty or one zero byte. Returns their size.
 SYNTICK_BPF_FUNCTION uint32_t serialize_output(uint32_t has_byte) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  Segment segment = scratch->output;
+  Scratch& scratch = get_singleton(scratch_map);
+  Segment segment = scratch.output;
   segment.payload_size = has_byte != 0;
-  __builtin_memset(scratch->output_bytes, 0, sizeof(scratch->output_bytes));
-  if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, scratch->output_bytes);
+  __builtin_memset(scratch.output_bytes, 0, sizeof(scratch.output_bytes));
+  if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, scratch.output_bytes);
   segment.options = {.timestamp_value = segment.options.timestamp_value,
                      .timestamp_echo = segment.options.timestamp_echo,
                      .mss = 0,
@@ -154,7 +150,7 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_output(uint32_t has_byte) {
                      .has_window_scale = false,
                      .sack_permitted = false,
                      .has_timestamps = true};
-  return write_segment(segment, nullptr, scratch->output_bytes);
+  return write_segment(segment, nullptr, scratch.output_bytes);
 }
 
 // Gives the scratch's output segment to this host's TCP instead of the packet.
@@ -203,11 +199,10 @@ enum ReplyPaths : uint32_t { kFirstPath, kSecondPath, kOldSocketPath, kPathCount
 // verdict, which is kDrop if the client has no route.
 SYNTICK_BPF_FUNCTION Verdict send_reply(__sk_buff* packet, uint32_t size, uint32_t paths) {
   const Context context;
-  const RouteTable* table = find_value(route_table, 0);
-  if (!context || table == nullptr) return kDrop;
+  const RouteTable& table = get_singleton(route_table);
   const Flow& flow = context.scratch->segment.flow;
-  const RouteEntry& route = find_route(*table, flow.source, flow.is_ipv4());
-  const ReplyPath path = select_reply_path(packet, *context.scratch, *table, route);
+  const RouteEntry& route = find_route(table, flow.source, flow.is_ipv4());
+  const ReplyPath path = select_reply_path(packet, *context.scratch, table, route);
   if (path.interface_index == 0 && paths == kBothPaths) return kDrop;
   if (!prepare_output(packet, context, size)) return kDrop;
   const NextHop& next_hop = route.next_hop;
@@ -233,10 +228,9 @@ SYNTICK_BPF_FUNCTION Verdict send_reply(__sk_buff* packet, uint32_t size, uint32
 
 // Resets the client of the current packet. Returns the verdict of send_reply().
 SYNTICK_BPF_FUNCTION Verdict send_reset(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
-  const Segment& segment = scratch->segment;
-  scratch->output = {.flow = segment.flow.get_reverse(), .sequence = segment.acknowledgement, .flags = kRst};
+  Scratch& scratch = get_singleton(scratch_map);
+  const Segment& segment = scratch.segment;
+  scratch.output = {.flow = segment.flow.get_reverse(), .sequence = segment.acknowledgement, .flags = kRst};
   return send_reply(packet, serialize_output(false), kBothPaths);
 }
 

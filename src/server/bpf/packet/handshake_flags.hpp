@@ -41,11 +41,11 @@ SYNTICK_BPF_FUNCTION uint32_t update_flow_flags(const bpf::Words<Flow>* flow, ui
                                                 uint32_t set_mask, uint32_t clear_mask) {
   constexpr uint32_t kMaxAttemptCount = 8;
   constexpr uint64_t kFlagMask = HandshakeRecords::kFlagMask;
-  const SharedState* state = find_value(admission_state, 0);
-  HandshakeRecords* records = find_value(handshake_flags, 0);
-  if (flow == nullptr || state == nullptr || records == nullptr) return 0;
-  const uint64_t hash = hash_flow(state->hash_key, bpf::get_value(flow), acknowledgement);
-  uint64_t& slot = records->entries[make_opaque(hash) & UINT16_MAX];
+  const SharedState& state = get_singleton(admission_state);
+  HandshakeRecords& records = get_singleton(handshake_flags);
+  if (flow == nullptr) return 0;
+  const uint64_t hash = hash_flow(state.hash_key, bpf::get_value(flow), acknowledgement);
+  uint64_t& slot = records.entries[make_opaque(hash) & UINT16_MAX];
   uint32_t flags = 0;
   for (uint32_t count = 0; count < kMaxAttemptCount; ++count) {
     const uint64_t entry = *static_cast<volatile uint64_t*>(&slot);
@@ -59,9 +59,7 @@ SYNTICK_BPF_FUNCTION uint32_t update_flow_flags(const bpf::Words<Flow>* flow, ui
 
 // The same for the current packet's handshake.
 SYNTICK_BPF_FUNCTION uint32_t update_handshake_flags(uint32_t set_mask, uint32_t clear_mask = 0) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  const Segment& segment = scratch->segment;
+  const Segment& segment = get_singleton(scratch_map).segment;
   return update_flow_flags(bpf::get_words(segment.flow), segment.acknowledgement, set_mask, clear_mask);
 }
 

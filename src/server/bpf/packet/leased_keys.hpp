@@ -9,7 +9,7 @@ namespace syntick::server {
 // Copies the epoch of `now_ms` to this CPU's scratch. Its keys are empty once the lease has ended.
 SYNTICK_BPF_FUNCTION int load_key_epoch() {
   const Context context;
-  if (context) bpf::load_epoch(context.state->leases, context.scratch->now_ms, *context.scratch);
+  bpf::load_epoch(context.state->leases, context.scratch->now_ms, *context.scratch);
   return 0;
 }
 

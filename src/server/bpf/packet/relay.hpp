@@ -18,8 +18,7 @@ SYNTICK_BPF_SECTION("tc") Verdict syntick_steer_head(__sk_buff* packet) {
 }
 
 SYNTICK_BPF_SECTION("tc") Verdict syntick_steer_2(__sk_buff* packet) {
-  const uint64_t* is_steered = find_value(has_head_relay, 0);
-  if (is_steered != nullptr && *is_steered == 0) call_helper<BPF_FUNC_tail_call>(packet, &relay_target, 0);
+  if (get_singleton(has_head_relay) == 0) call_helper<BPF_FUNC_tail_call>(packet, &relay_target, 0);
   return kPass;
 }
 

@@ -66,10 +66,8 @@ SYNTICK_BPF_FUNCTION int update_flood_hold(int is_onset) {
   constexpr uint32_t kMaxCpuCount = 1024;
 
   const Context context;
-  if (!context) return 0;
   const uint8_t service_index = context.scratch->service_index;
-  FloodHold* hold = find_value(flood_holds, service_index);
-  if (hold == nullptr) return 0;
+  FloodHold* hold = &bpf::get_element(flood_holds, service_index);
   const uint64_t now = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   if (is_onset) {
     hold->end_time = now + convert_to_jiffies(context, kFloodHoldMs);

@@ -23,14 +23,14 @@ SYNTICK_INLINE bool try_shed_syn(const Context& context, FloodState& floods) {
   const uint64_t interval_ns = floods.reply_interval_ns;
   if (interval_ns == 0) [[likely]]
     return false;
-  CpuSynState* state = find_value(cpu_syn_state, 0);
+  CpuSynState& state = get_singleton(cpu_syn_state);
   const uint64_t now_ns = call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
-  if (state == nullptr || now_ns >= floods.shedding_end_ns ||
+  if (now_ns >= floods.shedding_end_ns ||
       context.get_service_settings().policies[context.scratch->service_index] <= Policy::kStock) {
     return false;
   }
-  if (now_ns >= state->next_reply_ns) {
-    state->next_reply_ns = get_max(state->next_reply_ns, now_ns - kBurstNs) + interval_ns;
+  if (now_ns >= state.next_reply_ns) {
+    state.next_reply_ns = get_max(state.next_reply_ns, now_ns - kBurstNs) + interval_ns;
     return false;
   }
   extend_shedding(context, floods, now_ns);

@@ -8,9 +8,7 @@ namespace syntick::server {
 
 // The RST's sequence number is 0, so a session whose SYN this merely repeats ignores it.
 SYNTICK_BPF_FUNCTION Verdict refuse_syn(__sk_buff* packet) {
-  const Context context;
-  if (!context) return kDrop;
-  Scratch& scratch = *context.scratch;
+  Scratch& scratch = get_singleton(scratch_map);
   const Segment& syn = scratch.segment;
   if (!is_unicast_source(syn.flow.source) || !copy_and_verify(packet)) return kDrop;
   scratch.output = {

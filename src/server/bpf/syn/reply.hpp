@@ -26,22 +26,20 @@ SYNTICK_INLINE uint32_t write_syn_ack(Scratch& scratch) {
 
 // Sets the scratch's output bytes for its offer, and returns their size.
 SYNTICK_BPF_FUNCTION uint32_t write_cookie_reply() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return 0;
-  return scratch->segment.flow.is_ipv4() ? write_syn_ack<true>(*scratch) : write_syn_ack<false>(*scratch);
+  Scratch& scratch = get_singleton(scratch_map);
+  return scratch.segment.flow.is_ipv4() ? write_syn_ack<true>(scratch) : write_syn_ack<false>(scratch);
 }
 
 // Sets the scratch's offer from its copy of the SYN. False if the options are malformed.
 SYNTICK_BPF_FUNCTION int parse_offer() {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  const Segment& syn = scratch->segment;
-  const auto* options = reinterpret_cast<const uint32_t*>(get_tcp_header(*scratch) + kTcpHeaderSize);
+  Scratch& scratch = get_singleton(scratch_map);
+  const Segment& syn = scratch.segment;
+  const auto* options = reinterpret_cast<const uint32_t*>(get_tcp_header(scratch) + kTcpHeaderSize);
   const uint32_t word_count = (syn.payload_offset - syn.tcp_offset - kTcpHeaderSize) / 4;
-  scratch->offer.tcp_flags = syn.flags;
-  if (match_syn_layout<ScalarLanes, uint32_t>(options, word_count, scratch->offer) == 0) return true;
-  if (!parse_options(*scratch)) return false;
-  scratch->offer = get_offer(syn);
+  scratch.offer.tcp_flags = syn.flags;
+  if (match_syn_layout<ScalarLanes, uint32_t>(options, word_count, scratch.offer) == 0) return true;
+  if (!parse_options(scratch)) return false;
+  scratch.offer = get_offer(syn);
   return true;
 }
 
@@ -49,7 +47,7 @@ SYNTICK_BPF_FUNCTION int parse_offer() {
 // Ethernet and IP headers up to it instead.
 SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
   const Context context;
-  if (!context || context.scratch->link_header_size == 0) return false;
+  if (context.scratch->link_header_size == 0) return false;
   Segment& syn = context.scratch->segment;
   const uint16_t header_size = syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
   const int size_change = header_size - syn.tcp_offset;
@@ -60,8 +58,7 @@ SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
 // Whatever gets no cookie goes to Linux, and so fares as on a stock host.
 SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
   const Context context;
-  const RouteTable* table = find_value(route_table, 0);
-  if (!context || table == nullptr) return kPass;
+  const RouteTable& table = get_singleton(route_table);
   Scratch& scratch = *context.scratch;
   const Segment& syn = scratch.segment;
   if (!update_keys_per_tick(context)) {
@@ -96,8 +93,8 @@ SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
     context.count_packet(Outcome::kMssTooSmall);
     return kPass;
   }
-  const RouteEntry& route = find_route(*table, syn.flow.source, syn.flow.is_ipv4());
-  const ReplyPath path = select_reply_path(packet, scratch, *table, route);
+  const RouteEntry& route = find_route(table, syn.flow.source, syn.flow.is_ipv4());
+  const ReplyPath path = select_reply_path(packet, scratch, table, route);
   if (path.interface_index == 0 ||
       !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device, packet->ifindex) ||
       (!has_plain_header && !remove_ip_options(packet))) {
@@ -116,7 +113,7 @@ SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
 // a peer will take. Of a range, the peers may not listen on this port either.
 SYNTICK_BPF_FUNCTION Verdict answer_for_peer(__sk_buff* packet) {
   const Context context;
-  if (!context || !has_handoff_peer()) return kLocal;
+  if (!has_handoff_peer()) return kLocal;
   const Service& service = context.get_service_settings().services.services[context.scratch->service_index];
   if (service.first_port != service.last_port || context.scratch->stage != Stage::kArrived ||
       context.select_policy() == Policy::kStock) {
@@ -133,13 +130,10 @@ SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
   if (has_probe_window(segment.window)) [[unlikely]] {
     const ProbeAction action =
         record_server_probe(packet, *context.scratch, context.scratch->link_header_size);
-    if (CpuSynState* state = find_value(cpu_syn_state, 0))
-      state->is_probe_syn = action == ProbeAction::kAnswer;
+    get_singleton(cpu_syn_state).is_probe_syn = action == ProbeAction::kAnswer;
     if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;
   }
-  if (!segment.is_syn()) return false;
-  FloodState* floods = find_value(flood_state, 0);
-  return floods != nullptr && try_shed_syn(context, *floods);
+  return segment.is_syn() && try_shed_syn(context, get_singleton(flood_state));
 }
 
 SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
@@ -153,12 +147,12 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
 // self-test judges a new ruleset. Older kernels hide its generation, but beside NAT a flush also deletes the
 // table that an opening needs.
 SYNTICK_BPF_FUNCTION int may_obstruct_opening(__sk_buff* packet) {
-  const FirewallState* firewall = find_value(firewall_state, 0);
+  const FirewallState& firewall = get_singleton(firewall_state);
   const uint32_t hooks = find_hooks(packet);
-  if (hooks == 0 || firewall == nullptr) return false;
+  if (hooks == 0) return false;
   const net* host = get_namespace(packet);
   if (__builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) &&
-      SYNTICK_READ_KERNEL(host->nft.base_seq) != firewall->judged_generation)
+      SYNTICK_READ_KERNEL(host->nft.base_seq) != firewall.judged_generation)
     return true;
   return (hooks & kNatHook) != 0 && !has_prerouting_rules(packet, kZoneHookPriority) &&
          !has_prerouting_rules(packet, kNotrackHookPriority);
@@ -168,12 +162,9 @@ SYNTICK_BPF_FUNCTION int may_obstruct_opening(__sk_buff* packet) {
 SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   constexpr uint32_t kSecondOptionOffset = kTcpHeaderSize + 4;
   const Context context;
-  const int64_t* pause_end_ms = find_value(rewrite_pause_end_ms, 0);
-  RewrittenHandshake* new_entry = find_value(new_rewrite, 0);
-  if (!context || pause_end_ms == nullptr || new_entry == nullptr) return 0;
   Scratch& scratch = *context.scratch;
   Segment& syn = scratch.segment;
-  if (scratch.now_ms < *pause_end_ms || may_obstruct_opening(packet) ||
+  if (scratch.now_ms < get_singleton(rewrite_pause_end_ms) || may_obstruct_opening(packet) ||
       !copy_packet(packet, context, syn.payload_offset) || !parse_offer() ||
       scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
     return 0;
@@ -181,7 +172,7 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   set_public_flow(context);
   const uint32_t header_size =
       write_cookie_reply() - (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  RewrittenHandshake& entry = *new_entry = {};
+  RewrittenHandshake& entry = get_singleton(new_rewrite) = {};
   __builtin_memcpy(entry.header,
                    scratch.output_bytes + (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize),
                    sizeof(entry.header));

@@ -15,11 +15,10 @@ SYNTICK_BPF_SECTION(SYNTICK_XDP_POSITION_SECTION) const volatile uint32_t kInter
 SYNTICK_INLINE uint32_t get_interface_position() { return kInterfacePosition % kMaxInterfaceCount; }
 
 struct XdpContext : Context {
-  FloodState* floods = find_value(flood_state, 0);
-  CpuSynState* cpu_state = find_value(cpu_syn_state, 0);
+  FloodState* floods = &get_singleton(flood_state);
+  CpuSynState* cpu_state = &get_singleton(cpu_syn_state);
 
   SYNTICK_INLINE XdpContext() = default;
-  SYNTICK_INLINE explicit operator bool() const { return Context::operator bool() && floods && cpu_state; }
 };
 
 SYNTICK_INLINE void count_frame(XdpResult result) {

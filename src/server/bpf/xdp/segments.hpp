@@ -30,13 +30,13 @@ SYNTICK_INLINE bool is_unknown_to_linux(xdp_md* frame, const Scratch& scratch, c
 // A real client retransmits, and only then does the tc program need to see its segment.
 SYNTICK_BPF_FUNCTION int record_first_transmission() {
   const Context context;
-  return context && !update_history(context, false).is_repeat;
+  return !update_history(context, false).is_repeat;
 }
 
 // For the scratch's segment. Returns the verdict.
 SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
   const XdpContext context;
-  if (!context || !update_keys_per_tick(context)) return XDP_PASS;
+  if (!update_keys_per_tick(context)) return XDP_PASS;
   Scratch& scratch = *context.scratch;
   Segment& segment = scratch.segment;
   const bool is_reset = (segment.flags & (kRst | kSyn)) == kRst;

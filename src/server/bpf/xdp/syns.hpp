@@ -30,7 +30,6 @@ SYNTICK_BPF_FUNCTION int can_check_frame_firewall(xdp_md* frame) {
 // For the scratch's flow. Returns XDP_TX if the SYN is due a cookie, and otherwise the verdict.
 SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
   const XdpContext context;
-  if (!context) return XDP_PASS;
   Scratch& scratch = *context.scratch;
   bpf_sock* socket = find_socket(frame, scratch.segment.flow);
   if (socket == nullptr) return XDP_PASS;
@@ -53,15 +52,14 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
     count_frame(XdpResult::kDropped);
     return XDP_DROP;
   }
-  const RouteTable* table = find_value(route_table, 0);
-  if (table == nullptr || !update_keys_per_tick(context) || is_detaching(context) || refuses_new_clients())
-    return XDP_PASS;
+  const RouteTable& table = get_singleton(route_table);
+  if (!update_keys_per_tick(context) || is_detaching(context) || refuses_new_clients()) return XDP_PASS;
   Scratch& scratch = *context.scratch;
-  const RouteEntry& route = find_route(*table, scratch.segment.flow.source, is_ipv4);
+  const RouteEntry& route = find_route(table, scratch.segment.flow.source, is_ipv4);
   gateway = route.gateway_mac_address;
   const uint32_t interface_index = context.configuration->interfaces.indexes[get_interface_position()];
   if (gateway == MacAddress{} || route.next_hop.interface_index != interface_index) return XDP_PASS;
-  if (scratch.now_ms >= table->expiry_ms) [[unlikely]] {
+  if (scratch.now_ms >= table.expiry_ms) [[unlikely]] {
     // Without the process, only a frame from the gateway shows that its address is still right.
     const uint8_t* source = bpf::Frame(frame).get_pointer(kMacAddressSize);
     if (source + kMacAddressSize > bpf::Frame(frame).get_end() || load_mac_address(source) != gateway)
@@ -100,19 +98,18 @@ SYNTICK_INLINE int send_syn_ack(xdp_md* frame, const XdpContext& context, MacAdd
 // The tc program decides on a SYN that gets no cookie. It also knows an unfinished checksum from a wrong one.
 SYNTICK_BPF_FUNCTION int answer_deferred_syn(xdp_md* frame) {
   const XdpContext context;
-  const DeferredSyn* syn = find_value(deferred_syn, 0);
-  if (!context || syn == nullptr) return XDP_PASS;
+  const DeferredSyn& syn = get_singleton(deferred_syn);
   const auto* key = bpf::get_words(context.scratch->epoch.keys.keys[0]);
   const auto outcome =
       static_cast<Outcome>(context.scratch->segment.flow.is_ipv4()
-                               ? bpf::answer_ipv4_syn(frame, &syn->location, key, syn->hash)
-                               : make_opaque(bpf::answer_ipv6_syn(frame, &syn->location, key, syn->hash)));
-  if (outcome == Outcome::kSynAnswered) return send_syn_ack(frame, context, syn->gateway);
+                               ? bpf::answer_ipv4_syn(frame, &syn.location, key, syn.hash)
+                               : make_opaque(bpf::answer_ipv6_syn(frame, &syn.location, key, syn.hash)));
+  if (outcome == Outcome::kSynAnswered) return send_syn_ack(frame, context, syn.gateway);
   return outcome == Outcome::kShed ? XDP_DROP : XDP_PASS;
 }
 
 SYNTICK_INLINE int defer_syn(const DeferredSyn& syn) {
-  if (DeferredSyn* entry = find_value(deferred_syn, 0)) *entry = syn;
+  get_singleton(deferred_syn) = syn;
   return kSynDeferred;
 }
 
@@ -120,7 +117,6 @@ SYNTICK_INLINE int defer_syn(const DeferredSyn& syn) {
 template <bool kIsIpv4>
 SYNTICK_INLINE int handle_plain_syn(xdp_md* frame) {
   const XdpContext context;
-  if (!context) return XDP_PASS;
   // Nothing else may be live during the hash, which needs every register.
   bpf::keep_on_stack(context);
   uint8_t* packet = bpf::get_packet_pointer(frame->data) + kEthernetHeaderSize;
@@ -166,7 +162,6 @@ SYNTICK_BPF_FUNCTION int handle_ipv6_syn(xdp_md* frame) { return handle_plain_sy
 // For the scratch's segment.
 SYNTICK_BPF_FUNCTION int handle_parsed_syn(xdp_md* frame) {
   const XdpContext context;
-  if (!context) return XDP_PASS;
   const Segment& syn = context.scratch->segment;
   MacAddress gateway{};
   if (const int action = admit_syn(frame, context, syn.flow.is_ipv4(), gateway); action != XDP_TX)
