@@ -24,6 +24,12 @@ Served, of 100 kernel clients behind a masquerading router, with `TCP_SAVE_SYN` 
 Two details of Linux matter. It discards a half-open socket whose SYN-ACK the device refuses, and tcx has no verdict for a stolen packet, so the drop is a redirect to interface 0.
 And only the socket's timer, which is unlinked while it runs, tells its SYN-ACK from the answer to a repeated SYN.
 
+## A slow delivery made nodes late
+
+`activate` names the slot that ends at least 2 s later. A publish command that takes 30 s for a large fleet thus left some nodes a whole slot behind in 40% of the rotations (calculated).
+`rotate` now times the delivery of `stage`, and delays `activate` until the next slot if one and a half times that would not fit. Naming a later slot instead would not work: a node bounds the
+slot by its own clock, also in 0.3.0. Test: `Rotation.NodesAgreeOnTheKeyDuringASlowDeliveryOfTheActivation`, which covers the rule, but not the command's measurement.
+
 ## What stays open
 
 The last two rows, for both causes. These were argued, not built:

@@ -107,6 +107,27 @@ TEST(Rotation, ActivationWaitsForTheEndOfTheSlotUnlessThePreviousKeyExpires) {
   EXPECT_EQ(get_issuer(state.get_live_keys(read_clock(kSlotStartMs + 71'000, -10'000))), 1);
 }
 
+TEST(Rotation, NodesAgreeOnTheKeyDuringASlowDeliveryOfTheActivation) {
+  const Keyring staged = make_keyring(1);
+  for (const int64_t delivery_ms : {1500, 5000, 30'000, 65'000}) {
+    for (int64_t ready_ms = kSlotStartMs; ready_ms < kSlotStartMs + 70'000; ready_ms += 500) {
+      const int64_t delay_ms = get_activation_delay_ms(staged.keys.front().parameters, ready_ms, delivery_ms);
+      ASSERT_LE(delay_ms, delivery_ms <= kMaxDeliverySpreadMs ? 0 : delivery_ms * 3 / 2);
+      const int64_t start_ms = ready_ms + delay_ms;
+      const Keyring activated = apply_next_step(staged, {.latest_clock_ms = start_ms});
+      KeyringState first_node, last_node;
+      for (KeyringState* node : {&first_node, &last_node}) node->accept_keyring(staged, read_clock(start_ms));
+      first_node.accept_keyring(activated, read_clock(start_ms));
+      for (int64_t time_ms = start_ms; time_ms < start_ms + 150'000; time_ms += 500) {
+        if (time_ms == start_ms + delivery_ms) last_node.accept_keyring(activated, read_clock(time_ms));
+        ASSERT_EQ(first_node.get_live_keys(read_clock(time_ms)).keys[0].base_key_index,
+                  last_node.get_live_keys(read_clock(time_ms)).keys[0].base_key_index)
+            << "delivery_ms=" << delivery_ms << " start_ms=" << start_ms << " time_ms=" << time_ms;
+      }
+    }
+  }
+}
+
 // Its previous process may have issued old cookies until it ended.
 TEST(Rotation, RestartBeforeRetirementCountsAsAnActivation) {
   const Keyring master = make_keyring(2);

@@ -77,6 +77,17 @@ Keyring apply_next_step(Keyring keyring, const StepInputs& inputs) {
   return keyring;
 }
 
+int64_t get_activation_delay_ms(const FleetParameters& parameters, int64_t latest_clock_ms,
+                                int64_t delivery_ms) {
+  if (delivery_ms <= kMaxDeliverySpreadMs) return 0;
+  const int64_t slot_length_ms = parameters.get_slot_length_ms();
+  const int64_t remaining_ms =
+      (get_delivery_slot(parameters, latest_clock_ms) + 1) * slot_length_ms - latest_clock_ms;
+  // The next delivery may be slower. From a slot's last moments on, the step names the next one.
+  return remaining_ms < std::min(delivery_ms * 3 / 2, slot_length_ms) ? remaining_ms - kMaxDeliverySpreadMs
+                                                                      : 0;
+}
+
 Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key) {
   keyring.keys = {{.secret = new_key.secret, .parameters = new_key.parameters}};
   keyring.last_previous_slot.reset();

@@ -19,6 +19,10 @@ std::string_view get_name(RotationStep step);
 RotationStep get_next_step(const Keyring& keyring);
 // The next generation.
 Keyring apply_next_step(Keyring keyring, const StepInputs& inputs);
+// For how long to delay `activate`, so that a delivery which takes `delivery_ms` ends within the slot that it
+// names. A node that gets it later would issue with another key than the others for a whole slot.
+int64_t get_activation_delay_ms(const FleetParameters& parameters, int64_t latest_clock_ms,
+                                int64_t delivery_ms);
 // The emergency rotation, from any phase: the next generation has only `new_key`.
 Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key);
 // The parameters that the next key inherits. If `master` replaces a lost copy, so that no node has its key,

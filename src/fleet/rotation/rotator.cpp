@@ -188,6 +188,8 @@ void Rotator::take_next_step() {
     throw std::runtime_error(fmt::format("cannot purge: the previous key may be valid for {} s more",
                                          (remaining_ms + 999) / 1000));
   }
+  if (step == RotationStep::kActivate && delay_activation(reports))
+    reports = wait_for_nodes(find_step_blockers, options_.timeout_ms);
   Keyring next = apply_next_step(keyring_, make_step_inputs(std::move(reports)));
   if (step == RotationStep::kStage) {
     const std::vector<NodeStatus> statuses = poll_nodes(kStatusTimeoutMs);
@@ -204,7 +206,21 @@ void Rotator::take_next_step() {
     return next;
   });
   observer_.report_keyring(get_name(step), keyring_);
+  if (step == RotationStep::kStage && has_nodes()) staging_monotonic_ms_ = get_monotonic_ms();
   publish_keyring();
+}
+
+// Returns whether it has waited. `reports` have just confirmed `stage`.
+bool Rotator::delay_activation(const std::vector<NodeReport>& reports) const {
+  if (!staging_monotonic_ms_) return false;
+  // The poll that saw the delivery's end is no part of it.
+  const int64_t delivery_ms = get_monotonic_ms() - *staging_monotonic_ms_ - kMaxPollIntervalMs;
+  const int64_t delay_ms = get_activation_delay_ms(keyring_.keys.front().parameters,
+                                                   *make_step_inputs(reports).latest_clock_ms, delivery_ms);
+  for (const int64_t end_ms = get_monotonic_ms() + delay_ms; get_monotonic_ms() < end_ms;
+       sleep_ms(kMinPollIntervalMs))
+    master_.check_unchanged(keyring_);
+  return delay_ms > 0;
 }
 
 StepInputs Rotator::make_step_inputs(std::vector<NodeReport> reports) const {

@@ -58,6 +58,7 @@ class Rotator {
   void check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses) const;
   void resume_rotation();
   void take_next_step();
+  bool delay_activation(const std::vector<NodeReport>& reports) const;
   StepInputs make_step_inputs(std::vector<NodeReport> reports) const;
   BaseKey generate_key(const Keyring& keyring) const;
   Keyring run_publish_command();
@@ -71,6 +72,7 @@ class Rotator {
   Keyring keyring_;
   std::optional<StaleFilterGuard> filter_guard_;      // in an emergency rotation
   std::optional<int64_t> next_publish_monotonic_ms_;  // set while the publish command is due
+  std::optional<int64_t> staging_monotonic_ms_;       // when this command began to publish `stage`
   std::optional<int64_t> exclusion_monotonic_ms_;     // when the excluded nodes were checked
 };
 
