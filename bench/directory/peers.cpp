@@ -85,11 +85,11 @@ void run_peers(std::span<char*> arguments) {
   constexpr int64_t kMaxDurationMs = 3'600'000;
   TlsContext tls;
   tls.set_keys(read_keyring_file(arguments[0]).keys);
-  const Endpoint server = parse_peer(arguments[1]);
+  const Endpoint server = parse_peer(arguments[1], true);
   const Workload workload{parse_integer(arguments[2], 0, 4'000'000), parse_integer(arguments[3], 1, 3000)};
   std::deque<SyntheticPeer> peers;
   for (const char* text : arguments.subspan(4))
-    peers.emplace_back(tls, workload, peers.size(), parse_peer(text));
+    peers.emplace_back(tls, workload, peers.size(), parse_peer(text, true));
   // Real peers' intervals begin at different times.
   for (int64_t time_ms = workload.start_ms; time_ms < workload.start_ms + kMaxDurationMs; ++time_ms) {
     sleep_ms(time_ms - get_monotonic_ms());

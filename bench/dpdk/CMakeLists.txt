@@ -1,5 +1,5 @@
 syntick_add_executable(bench-dpdk syntick_bench syntick_lab_memif)
 if(TARGET syntick-dpdk)
   add_subdirectory(reflector)
-  add_dependencies(bench-dpdk bench-dpdk-reflector syntick-dpdk)
+  add_dependencies(bench-dpdk bench-directory bench-dpdk-reflector syntick-dpdk)
 endif()

@@ -71,6 +71,19 @@ struct Opening {
   int64_t time_ms;
 };
 
+// A handshake that has kept Linux's own sequence number, so that no filter can validate its completion. It
+// shares the ring of Openings, and has another size.
+struct LinuxHandshake {
+  Flow flow;          // from the client
+  uint32_t sequence;  // that the SYN-ACK acknowledges
+
+#ifndef __bpf__
+  bool operator==(const LinuxHandshake&) const = default;
+#endif
+};
+
+static_assert(sizeof(LinuxHandshake) != sizeof(Opening));
+
 enum class PacketEvent : uint8_t {
   kForwarded,
   kHandedOff,

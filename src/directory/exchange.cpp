@@ -11,6 +11,7 @@
 namespace syntick::directory {
 namespace {
 
+constexpr size_t kMaxHandshakeCountPerInterval = 1000;
 constexpr uint32_t kSweepPartCount = 300;  // one pass in 30 s
 // For the peers to reconnect and learn a new tunnel key.
 constexpr int64_t kTunnelKeyOverlapMs = 10'000;
@@ -24,6 +25,11 @@ Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
       sessions_(table_, state_.hash_key),
       openings_(program.get_map_descriptor("dir_openings"),
                 [this](std::span<const uint8_t> record) {
+                  if (record.size() == sizeof(LinuxHandshake)) {
+                    if (handshakes_.size() < kMaxHandshakeCountPerInterval)
+                      handshakes_.push_back(load_raw<LinuxHandshake>(record.data()));
+                    return true;
+                  }
                   const auto opening = load_raw<Opening>(record.data());
                   sessions_.record_opening(opening.flow, opening.time_ms);
                   return true;
@@ -100,6 +106,7 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
     for (const auto& [owner, peer] : subscriber_.get_peers())
       peers.push_back({peer.endpoint, peer.state == PeerState::kExpired});
     publisher_.set_peer_list(std::move(peers));
+    publisher_.add_handshakes(std::exchange(handshakes_, {}));
     const std::vector<Claim> changes = sessions_.take_changes();
     publisher_.publish_changes(changes, {now_ms, is_accepting && !has_wrong_clock_,
                                          std::max<int64_t>(now_ms + unix_offset_ms, 0), has_route});

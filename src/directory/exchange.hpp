@@ -72,6 +72,7 @@ class Exchange {
   int owners_map_;
   SessionTable table_;
   LocalSessions sessions_;
+  std::vector<LinuxHandshake> handshakes_;
   RingReader openings_;
   TlsContext tls_;
   FeedSubscriber subscriber_{tls_, table_};

@@ -52,14 +52,6 @@ struct ListedPeer {
   bool operator==(const ListedPeer&) const = default;
 };
 
-// A handshake that has kept Linux's own sequence number, so that no filter can validate its completion.
-struct LinuxHandshake {
-  Flow flow;          // from the client
-  uint32_t sequence;  // that the SYN-ACK acknowledges
-
-  bool operator==(const LinuxHandshake&) const = default;
-};
-
 // Only filters use these.
 using FilterMessage = std::variant<std::vector<ListedPeer>, std::vector<LinuxHandshake>>;
 

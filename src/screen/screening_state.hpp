@@ -6,6 +6,7 @@
 #include "base/huge_pages.hpp"
 #include "directory/table.hpp"
 #include "responder/standby.hpp"
+#include "screen/flooded_flows.hpp"
 #include "screen/recent_handshakes.hpp"
 
 namespace syntick {
@@ -19,6 +20,7 @@ struct ScreeningTables {
 
   const SipKey hash_key;
   HugePageVector<directory::Bucket> sessions;  // one SessionTable writes it
+  FloodedFlows flooded_flows;
 
  private:
   HugePageVector<RecentHandshakes> handshakes_{1};
@@ -30,6 +32,7 @@ struct ScreeningState {
   std::atomic<int64_t> complete_until_ms = INT32_MIN;
   // Counts unknown segments as a filter on standby counts SYNs, and so stands by while there is no flood.
   alignas(64) Standby flood{};
+  alignas(64) TokenBucket budget;
 
   bool is_complete(uint64_t now_ns) const {
     return static_cast<int64_t>(now_ns / kMillisecondNs) - complete_until_ms.load() <

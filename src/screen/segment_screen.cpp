@@ -47,6 +47,11 @@ Segment parse_headers(PacketView packet) {
   return segment;
 }
 
+const uint8_t* find_tcp_header(PacketView packet) {
+  if (packet.data[0] >> 4 == 4) return packet.data + 4 * (packet.data[0] & 0x0f);
+  return packet.data + (packet.data[6] == kProtocolTcp ? kIpv6HeaderSize : parse_headers(packet).tcp_offset);
+}
+
 }  // namespace
 
 struct SegmentScreen::Batch {
@@ -154,7 +159,10 @@ struct SegmentScreen::Batch {
         list.cookie_bits[word] |= uint64_t{1} << position % 64;
         completed_flows[list.fingerprints[1][position] % completed_flows.size()] = true;
         completions.valid_indexes[completions.valid++] = list.indexes[position];
-        tables.get_handshakes().record_completion(list.get_fingerprint(position), now_ns);
+        const uint64_t fingerprint = list.get_fingerprint(position);
+        tables.get_handshakes().record_completion(fingerprint, now_ns);
+        tables.flooded_flows.record_completion(fingerprint, {segment.sequence, segment.acknowledgement},
+                                               (list.session_bits[word] >> position % 64 & 1) != 0, now_ns);
       });
     });
   }
@@ -176,9 +184,29 @@ struct SegmentScreen::Batch {
       bits = (bits | list.cookie_bits[word]) & mask & ~list.session_bits[word];
       visit_bits(bits & ~list.cookie_bits[word], 64 * word, [&](uint32_t position) {
         if (!tables.get_handshakes().admit_segment(list.get_fingerprint(position),
-                                                   parse_headers(list.packets[position]).sequence, now_ns))
+                                                   load_be32(find_tcp_header(list.packets[position]) + 4),
+                                                   now_ns))
           bits &= ~(uint64_t{1} << position % 64);
       });
+    });
+  }
+
+  // Makes the forged segments of flooded flows unknown.
+  void check_known_flows(SegmentList& list) {
+    list.visit_words([&](uint32_t word, uint64_t mask) {
+      uint64_t forged_bits = 0;
+      visit_bits(
+          ~list.get_unknown_bits(word) & ~list.cookie_bits[word] & mask, 64 * word, [&](uint32_t position) {
+            const uint64_t fingerprint = list.get_fingerprint(position);
+            if (!tables.flooded_flows.may_contain_flow(fingerprint)) return;
+            const uint8_t* tcp = find_tcp_header(list.packets[position]);
+            forged_bits |=
+                uint64_t{tables.flooded_flows.is_forged(fingerprint, {load_be32(tcp + 4), load_be32(tcp + 8)},
+                                                        (tcp[13] & kAck) != 0, now_ns)}
+                << position % 64;
+          });
+      list.session_bits[word] &= ~forged_bits;
+      list.handshake_bits[word] &= ~forged_bits;
     });
   }
 
@@ -231,6 +259,7 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
   for (SegmentList& list : batch.lists) {
     if (completions.valid != 0) batch.mark_completed_flows(list);
     batch.admit_handshakes(list);
+    batch.check_known_flows(list);
   }
   count_passed(PassReason::kSession, batch.count_segments([](const SegmentList& list, uint32_t word) {
     return list.session_bits[word];
@@ -262,11 +291,13 @@ void SegmentScreen::limit_unknown_segments(Batch& batch, Standby& standby) {
       uint64_t bits = list.get_unknown_bits(word) & mask;
       const uint32_t count = std::popcount(bits);
       if (budget_position_ < count) {
-        uint64_t later_bits = bits;
-        for (uint32_t skipped = 0; skipped < budget_position_; ++skipped) later_bits &= later_bits - 1;
-        bits ^= later_bits & (0 - later_bits);
+        if (state_->budget.take_available_tokens(1, kMaxBudgetRate, kSecondNs, batch.now_ns) != 0) {
+          uint64_t later_bits = bits;
+          for (uint32_t skipped = 0; skipped < budget_position_; ++skipped) later_bits &= later_bits - 1;
+          bits ^= later_bits & (0 - later_bits);
+          count_passed(PassReason::kBudget, 1);
+        }
         budget_position_ += kBudgetInterval;
-        count_passed(PassReason::kBudget, 1);
       }
       budget_position_ -= count;
       visit_bits(bits, 64 * word,

@@ -16,8 +16,10 @@ inline constexpr const char* kPassReasonNames[kPassReasonCount] = {"session", "h
 
 class SegmentScreen {
  public:
-  // In a flood, one in this many unknown segments passes. No session depends on it.
+  // In a flood, one in this many unknown segments passes, up to a rate: one that repeats costs its server a
+  // search of 0.45 ms. No session depends on this budget.
   static constexpr uint32_t kBudgetInterval = 256;
+  static constexpr uint32_t kMaxBudgetRate = 250;
 
   explicit SegmentScreen(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
 

@@ -18,7 +18,7 @@ from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.dpdk]
 
-TCP_SAVE_SYN = 27
+TCP_REPAIR, TCP_SAVE_SYN, TCP_FASTOPEN_CONNECT = 19, 27, 30
 CLIENT_ACKS = [f"{family} saddr {address} tcp flags == ack"
                for family, address in zip(("ip", "ip6"), CLIENT_ADDRESSES)]
 SMALL_MSS = [(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 400)]
@@ -118,6 +118,34 @@ def test_a_filter_on_standby_answers_while_it_screens_and_passes_earlier_handsha
     assert status["counters"]["packets"]["syn_answered"] >= 2 and not status["on_standby"]
 
 
+@pytest.mark.parametrize("cause", ["saved_syn", "deferred_accept", "fast_open"])
+def test_handshakes_with_linuxs_number_that_bypassed_the_filter_complete(create_fleet, cause):
+    fleet = create_fleet(1)
+    option = {"saved_syn": (TCP_SAVE_SYN, 1), "deferred_accept": (socket.TCP_DEFER_ACCEPT, 100),
+              "fast_open": (socket.TCP_FASTOPEN, 16)}[cause]
+    fleet.servers[0].namespace.set_sysctl("net.ipv4.tcp_fastopen", 0x203)  # no cookie is required
+    fleet.clients.set_sysctl("net.ipv4.tcp_fastopen", 0x5)
+    replace_application(fleet, "echo", options=[(socket.IPPROTO_TCP, *option)])
+    fleet.start_daemons()
+    fleet.start_filter()
+    fleet.wait_for_state("ready")
+    options = [(socket.IPPROTO_TCP, TCP_FASTOPEN_CONNECT, 1)] if cause == "fast_open" else []
+    later_segments = [match.replace("flags == ack", "flags & syn == 0") for match in CLIENT_ACKS]
+    with drop_packets(fleet, *later_segments):
+        sessions = [fleet.connect(service, options=options) for service in SERVICES * 2]
+        for session in sessions:
+            session.sendall(b"a")
+        wait_until(lambda: fleet.servers[0].namespace.run_command("ss", "-Htn", "state", "syn-recv").count(
+            f":{SERVICE_PORT} ") == len(sessions), "the half-open sockets")
+        fleet.insert_filter()
+        fleet.start_screening()
+    for session in sessions:
+        session.settimeout(63)
+        assert session.recv(1) == b"a"
+    check_sessions(sessions)
+    assert fleet.get_filter_status()["counters"]["completions"]["valid"] == 0
+
+
 def test_small_segments_lost_acks_and_reused_tuples_get_in(fleet):
     targets = list(zip(SERVICES, [30_000, 30_001]))
     start_screening_fleet(fleet)
@@ -127,7 +155,7 @@ def test_small_segments_lost_acks_and_reused_tuples_get_in(fleet):
             sessions = [fleet.connect(*target) for target in targets]
         check_sessions(sessions)
         for session in sessions:
-            session.setsockopt(socket.IPPROTO_TCP, 19, 1)  # TCP_REPAIR, which closes without a segment
+            session.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)  # it closes without a segment
             session.close()
         check_sessions([fleet.connect(*target) for target in targets])
     assert sum(server.count_decisions("replaced_abandoned") for server in fleet.servers) >= 2

@@ -50,8 +50,16 @@ class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
     return segments;
   }
 
-  Flow open_session() {
-    const directory::Claim claim{draw_syn().flow, false, 0, 0};
+  Segment make_later_segment(Segment segment, uint32_t distance = 1000) {
+    segment.sequence += distance;
+    segment.acknowledgement += distance;
+    return segment;
+  }
+
+  Flow open_session() { return open_session(draw_syn().flow); }
+
+  Flow open_session(const Flow& flow) {
+    const directory::Claim claim{flow, false, 0, 0};
     EXPECT_TRUE(sessions_.store_claims(directory::kFirstPeer, {&claim, 1}));
     return claim.flow;
   }
@@ -155,6 +163,12 @@ TEST_P(SegmentScreenTest, RepeatedTuplesAndSegmentsGainNothing) {
   }
 }
 
+TEST_P(SegmentScreenTest, TheBudgetHasAMaximumRate) {
+  const std::vector<Segment> segments = forge_segments(kMaxBatchSize);
+  for (uint32_t count = 0; count < SegmentScreen::kMaxBudgetRate; ++count) process_segments(segments);
+  EXPECT_EQ(count_passed(PassReason::kBudget), SegmentScreen::kMaxBudgetRate);
+}
+
 TEST_P(SegmentScreenTest, PassesEverythingBelowTheRateAndAfterTheHold) {
   for (int round = 0; round < 100; ++round) {
     advance_time(10 * kMillisecondNs);
@@ -200,7 +214,7 @@ TEST_P(SegmentScreenTest, SegmentsThatFollowOrOvertakeACompletionInItsBatchPass)
   for (int count = 0; count < 50; ++count) {
     const Segment completion = complete_handshake(keys_.keys[1], draw_syn());
     segments.insert(segments.end(),
-                    {forge_segment(completion.flow), completion, forge_segment(completion.flow)});
+                    {make_later_segment(completion), completion, make_later_segment(completion)});
   }
   EXPECT_THAT(process_segments(segments), Each(Outcome::kSegment));
   advance_time(100 * kSecondNs);
@@ -215,7 +229,66 @@ TEST_P(SegmentScreenTest, ACompletionBeforeTheFloodAdmitsItsLaterSegments) {
   const Segment completion = complete_handshake(keys_.keys[0], draw_syn());
   process_segment(completion);
   start_flood();
-  EXPECT_EQ(count_admitted(forge_segment(completion.flow), 100), 100);
+  EXPECT_EQ(count_admitted(make_later_segment(completion), 100), 100);
+}
+
+TEST_P(SegmentScreenTest, AGuessedCookieDoesNotAdmitTheFloodOfItsTuple) {
+  start_flood();
+  for (const bool has_random_sequence : {true, false}) {
+    const Segment guess = complete_handshake(keys_.keys[0], draw_syn());
+    EXPECT_EQ(count_admitted(guess), 1);
+    uint32_t passed_count = 0;
+    for (int round = 0; round < 1000; ++round) {
+      if (round == 20) open_session(guess.flow);
+      advance_time(5 * kMillisecondNs);
+      std::vector<Segment> segments(500, guess);
+      for (Segment& segment : segments) {
+        segment.acknowledgement = generator_.draw_word();
+        if (has_random_sequence) segment = forge_segment(guess.flow);
+      }
+      passed_count += std::ranges::count(process_segments(segments), Outcome::kSegment);
+    }
+    EXPECT_LT(passed_count, 5000);
+  }
+}
+
+TEST_P(SegmentScreenTest, ASessionWhoseTupleIsFloodedFromItsStartLosesNoSegment) {
+  start_flood();
+  Segment segment = complete_handshake(keys_.keys[0], draw_syn());
+  process_segment(segment);
+  open_session(segment.flow);
+  for (int round = 0; round < 3000; ++round) {  // it is idle, and then its numbers wrap around
+    advance_time(50 * kMillisecondNs);
+    std::vector<Segment> segments(70);
+    for (Segment& forged : segments) forged = forge_segment(segment.flow);
+    process_segments(segments);
+    if (round < 500) continue;
+    segment = make_later_segment(segment, 2'000'000);
+    ASSERT_EQ(count_admitted(segment), 1) << round;
+  }
+  EXPECT_EQ(count_admitted({.flow = segment.flow, .sequence = segment.sequence, .flags = kRst}), 1);
+}
+
+TEST_P(SegmentScreenTest, ASessionWhoseNumbersTheFilterHasLostPassesOnceItBacksOff) {
+  start_flood();
+  const Segment completion = complete_handshake(keys_.keys[0], draw_syn());
+  process_segment(completion);
+  const Segment segment = make_later_segment(completion, 1 << 30);
+  EXPECT_EQ(count_admitted(segment, 100), FloodedFlows::kMaxFarCount);
+  for (int count = 0; count < 2; ++count) {
+    advance_time(kSecondNs);
+    EXPECT_EQ(count_admitted(segment), 1);
+  }
+  EXPECT_EQ(count_admitted(segment, 500), 500);
+}
+
+TEST_P(SegmentScreenTest, AGuessedCookieOnAnOlderSessionChangesNothing) {
+  start_flood();
+  const Segment syn = draw_syn();
+  open_session(syn.flow);
+  const Segment guess = complete_handshake(keys_.keys[0], syn);
+  process_segment(guess);
+  EXPECT_EQ(count_admitted(make_later_segment(guess, 1 << 30), 500), 500);
 }
 
 TEST_P(SegmentScreenTest, AResetWithACookieAdmitsNothing) {
@@ -240,8 +313,9 @@ TEST_P(SegmentScreenTest, APassedSynAdmitsAFewSegmentsNearItsSequenceNumber) {
   EXPECT_EQ(count_admitted(segment, 100), RecentHandshakes::kSynSegmentCount - 1);
   EXPECT_EQ(process_segment(syn), Outcome::kStandby);  // a known SYN
   EXPECT_EQ(count_admitted(segment, 100), 0);
-  EXPECT_EQ(count_admitted(complete_handshake(keys_.keys[0], syn)), 1);
-  EXPECT_EQ(count_admitted(segment, 100), 100);
+  const Segment completion = complete_handshake(keys_.keys[0], syn);
+  EXPECT_EQ(count_admitted(completion), 1);
+  EXPECT_EQ(count_admitted(make_later_segment(completion), 100), 100);
 }
 
 TEST_P(SegmentScreenTest, ASynWithASmallMssAdmitsItsCompletion) {

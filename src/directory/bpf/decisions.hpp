@@ -83,6 +83,15 @@ SYNTICK_BPF_FUNCTION int queue_opening(const Words<Flow>* flow) {
   return 0;
 }
 
+// Tells the filters, and claims nothing: the SYN may be forged. Such SYNs must leave room for the openings.
+SYNTICK_INLINE void announce_handshake(const LinuxHandshake& handshake) {
+  constexpr uint64_t kMaxQueuedSize = 64 << 10;
+  if (call_helper<BPF_FUNC_ringbuf_query, uint64_t>(&dir_openings, uint64_t{BPF_RB_AVAIL_DATA}) <
+      kMaxQueuedSize)
+    call_helper<BPF_FUNC_ringbuf_output>(&dir_openings, &handshake, sizeof(handshake),
+                                         uint64_t{BPF_RB_NO_WAKEUP});
+}
+
 SYNTICK_INLINE void claim_session(const Flow& flow) { queue_opening(bpf::get_words(flow)); }
 
 // A client may have sent the bare ACK to a peer, which opened the connection. The arbiter knows that, unless

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bpf/map_layout.hpp"
+#include "directory/bpf/decisions.hpp"
 #include "packet/ethernet.hpp"
 #include "server/abi/firewall.hpp"
 #include "server/bpf/firewall/syn_ack_rewrite.hpp"
@@ -83,6 +84,22 @@ SYNTICK_INLINE Verdict submit_stray_completion(__sk_buff* packet) {
   return call_helper<BPF_FUNC_redirect, Verdict>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
 }
 
+// For a SYN-ACK that acknowledges `sequence`. A filter that screens, and has not seen the SYN, would drop the
+// completion of a handshake that keeps Linux's number.
+SYNTICK_BPF_FUNCTION int announce_linux_number(const bpf::Words<Flow>* client_flow, uint32_t sequence) {
+  const Settings* configuration = find_value(settings, 0);
+  if (configuration == nullptr || client_flow == nullptr || directory::find_enabled_state() == nullptr)
+    return 0;
+  const Flow& flow = bpf::get_value(client_flow);
+  const RewrittenHandshake* entry = find_value(rewritten_syns, flow);
+  // A SYN-ACK that acknowledges Fast Open data leaves its entry.
+  if ((entry == nullptr || entry->get_sequence() != sequence) &&
+      configuration->service_versions.get_current().services.contains(flow.destination,
+                                                                      flow.destination_port))
+    directory::announce_handshake({flow, sequence});
+  return 0;
+}
+
 // For an outgoing packet of a half-open socket.
 SYNTICK_BPF_FUNCTION Verdict handle_syn_ack(__sk_buff* packet) {
   Headers headers;
@@ -100,6 +117,7 @@ SYNTICK_BPF_FUNCTION Verdict handle_syn_ack(__sk_buff* packet) {
     state.has_translated_flows = true;
   }
   rewrite_syn_ack(packet, bpf::get_words(flow));
+  announce_linux_number(bpf::get_words(flow), headers.acknowledgement);
   if (take_stray_completion(flow, 0, false)) return submit_stray_completion(packet);
   // Linux would take kDrop for an error, and discard the socket. A redirect to no device is silent.
   return may_cross_repeated_syn(packet, bpf::get_words(flow))
