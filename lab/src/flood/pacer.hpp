@@ -42,7 +42,7 @@ class Pacer {
   // A worker that was descheduled must not turn its backlog into a burst far above the entry's rate.
   static constexpr double kCatchUpFactor = 1.5;
   static constexpr double kMaxBurstS = 0.002;
-  static constexpr double kMaxTimelyGapS = 150e-6;
+  static constexpr double kMaxTimelyGapS = 200e-6;
   // Fits any socket buffer, and lets a slow flood keep its rate on a core that it shares.
   static constexpr double kSmallBurstSize = 512;
 

@@ -40,19 +40,43 @@ SYNTICK_INLINE Flow TupleSource::draw_new_flow(Family family, Random& random) co
 
 void TupleSource::draw_flows(Random random, std::span<Flow> flows) const {
   if (!fixed_flows_.empty()) {
-    for (Flow& flow : flows)
-      flow = fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
+    const Random first_random = random;
+    const auto draw_flow = [&] {
+      return &fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
+    };
+    for (size_t count = 0; count < flows.size(); ++count) {
+      const Flow* flow = draw_flow();
+      __builtin_prefetch(flow);
+      __builtin_prefetch(&flow->destination_port);
+    }
+    random = first_random;
+    for (Flow& flow : flows) flow = *draw_flow();
   } else if (flood_.tuple_count != 0) {
     for (Flow& flow : flows) {
       Random tuple_random(derive_seed(tuple_seed_, random.draw_bits() % flood_.tuple_count));
       flow = draw_new_flow(draw_family(tuple_random), tuple_random);
     }
   } else {
-    const FamilyPartition partition(flows.size(), [&](size_t) { return draw_family(random); });
-    for (const Family family : {Family::kIpv4, Family::kIpv6}) {
-      for (const size_t index : partition.get_indexes(family)) flows[index] = draw_new_flow(family, random);
-    }
+    draw_client_flows(random, flows);
   }
+}
+
+// Three passes overlap the cache misses: in the sampler, and then in the pool.
+void TupleSource::draw_client_flows(Random random, std::span<Flow> flows) const {
+  const FamilyPartition partition(flows.size(), [&](size_t) { return draw_family(random); });
+  const auto visit_flows = [&](auto visit) {
+    for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+      for (const size_t index : partition.get_indexes(family)) visit(index, family);
+    }
+  };
+  Random ahead = random;
+  visit_flows([&](size_t, Family family) { population_.prefetch_address_index(family, ahead); });
+  std::array<const Address*, kForgeBatchSize> addresses{};
+  visit_flows([&](size_t index, Family family) {
+    addresses[index] = &population_.get_address(population_.draw_address_index(family, random));
+    __builtin_prefetch(addresses[index]);
+  });
+  visit_flows([&](size_t index, Family family) { flows[index] = draw_flow_from(*addresses[index], family, random); });
 }
 
 void TupleSource::collect_distinct_flows(Random& random) {

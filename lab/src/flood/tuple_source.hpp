@@ -26,8 +26,8 @@ class TupleSource {
     return draw_flow_from(prefix_samplers_[static_cast<size_t>(family)].draw_address(random), family, random);
   }
 
-  // Fills up to kForgeBatchSize `flows`. Drawing them ahead of the packets lets the cache misses of a large
-  // pool overlap.
+  // Fills up to kForgeBatchSize `flows`, unless is_random(). Drawing them ahead of the packets lets the cache
+  // misses of a large pool overlap.
   void draw_flows(Random random, std::span<Flow> flows) const;
 
  private:
@@ -41,6 +41,7 @@ class TupleSource {
     return static_cast<uint16_t>(kFirstClientPort + offset);
   }
   Flow draw_new_flow(Family family, Random& random) const;
+  void draw_client_flows(Random random, std::span<Flow> flows) const;
   void collect_distinct_flows(Random& random);
 
   const Population& population_;

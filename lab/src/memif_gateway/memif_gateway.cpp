@@ -18,7 +18,7 @@ namespace {
 // A task handles at most about 5,000 frames in one call.
 constexpr int64_t kMinStallNs = 300'000;
 // Polling more often takes the rings' indexes from the filter's cache, and cycles from a sibling thread.
-constexpr int64_t kMinRoundNs = 40'000;
+constexpr int64_t kMinRoundNs = 64'000;
 constexpr int kPausesPerClockRead = 16;
 
 // Returns the time.

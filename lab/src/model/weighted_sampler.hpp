@@ -23,6 +23,10 @@ class WeightedSampler {
     const uint32_t alias_mask = -static_cast<uint32_t>(bits >> 32 >= bucket.threshold);
     return index ^ ((index ^ bucket.alias) & alias_mask);
   }
+  // Advances `random` as draw_index() does, and prefetches what that would read.
+  void prefetch_index(Random& random) const {
+    __builtin_prefetch(&buckets_[random.draw_below(static_cast<uint32_t>(buckets_.size()))]);
+  }
 
  private:
   struct Bucket {
