@@ -61,6 +61,7 @@ MEAN_FORGED_PACKET_SIZE = 60
 # Forged SYNs/s for one worker of a DPDK filter, with room for stalls (journal/one-filter.md).
 DPDK_WORKER_RATE = 5_000_000
 MAX_DPDK_WORKERS = 12
+MEMIF_WORKER_RATE = 12_500_000  # frames forged and checked, at 55 ns each and 70% of the time
 MIN_HOST_CORE_COUNT = 8  # for everything but the polling workers
 
 # Workers are sized to be this busy, so that a core that slows down for a while builds no queue.
@@ -181,7 +182,7 @@ def _split_memif_load(scenario: Scenario, max_worker_count: int) -> tuple[Scenar
     other_floods = [flood for flood in scenario.flood if not scenario.is_memif_flood(flood)]
     rest = replace(scenario, flood=other_floods, lab=replace(settings, filters="xdp", filter_workers=1))
     # A filter worker makes two tasks, sending and receiving. Each memif worker gets three or four.
-    task_count = 3 if rate > DPDK_WORKER_RATE * per_filter else 4
+    task_count = 3 if 2 * rate > MEMIF_WORKER_RATE * per_filter else 4
     return rest, per_filter, settings.memif_workers or math.ceil(2 * per_filter / task_count)
 
 
