@@ -41,12 +41,14 @@ def has_slow_loss_recovery(scenario: Scenario) -> bool:
 def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario, list[str]]:
     """Returns the scenario to run, and one note for each part of `original` that it leaves out or changes."""
     scenario, notes = copy.deepcopy(original), list[str]()
-    if not scenario.has_peers() and scenario.fleet.peers is not False and scenario.pass_.min_flood_screened:
-        notes.append("pass.min_flood_screened: the filters need the feeds of Linux servers that run syntick")
+    has_feeds = scenario.has_peers() or scenario.has_simulated_peers()
+    if not has_feeds and scenario.fleet.peers is not False and scenario.pass_.min_flood_screened:
+        notes.append("pass.min_flood_screened: the filters need fleet.peers, and servers that are not stock")
         scenario.pass_.min_flood_screened = None
     if scenario.lab.nodes == "simulated":
-        if scenario.fleet.peers:
-            notes.append("fleet.peers: simulated servers forward no session")
+        if scenario.fleet.peers and machine_count > 1:
+            notes.append("fleet.peers: simulated servers share their sessions only on one machine")
+            scenario.fleet.peers = False
         return scenario, notes
     is_stock = scenario.lab.servers == "stock"
     criterion_reasons = dict(CRITERION_REASONS)

@@ -1,6 +1,8 @@
 """This machine's share of the filters and servers."""
 import asyncio
 import contextlib
+import ipaddress
+import os
 import time
 from collections.abc import Iterable
 
@@ -21,10 +23,17 @@ from runner.scenario import Event, Role
 
 # Bounds the work between two turns of the event loop, which also keeps the timeline.
 MAX_CONCURRENT_OPERATIONS = 16
+MIN_OWNER_CAPACITY = 10_000
 SYN_OUTCOMES = (
     "syn_answered", "shed", "no_keyring", "standby", "small_mss", "mss_too_small", "source_limited",
     "blocked_source",
 )
+
+
+def _get_feed_endpoint(server_index: int) -> str:
+    """Of a simulated server. Peers need distinct addresses, and the process id's 22 bits keep runs apart."""
+    high_bits, low_bits = divmod(os.getpid(), 1 << 11)
+    return f"{ipaddress.IPv4Address('127.128.0.0') + (high_bits << 12 | server_index)}:{12_000 + low_bits}"
 
 
 def _find_problem(status: Status) -> str | None:
@@ -200,6 +209,16 @@ class LocalFleet:
         is_dpdk = placement.role == "filter" and self._scenario.lab.filters == "dpdk"
         return self._make_node(name, placement, offset_ms, not has_fractional_step, is_linux, is_dpdk)
 
+    def _make_simulated_peer_options(self, placement: NodePlacement) -> dict[str, object]:
+        if placement.role == "filter":
+            return {"peer": [*map(_get_feed_endpoint, range(self._scenario.fleet.servers))]}
+        return {
+            "feed-listen": _get_feed_endpoint(placement.index),
+            "owners-file": self._master.directory / "owners",
+            "owners-capacity": MIN_OWNER_CAPACITY + round(self._scenario.estimate_connection_count()),
+            "server-index": placement.index,
+        }
+
     def _make_node(
         self,
         name: str,
@@ -213,6 +232,8 @@ class LocalFleet:
         options: dict[str, object] = {"service": fleet.service_endpoints}
         if self._scenario.has_peers() and (is_linux or is_dpdk):
             options["peer"] = [*map(get_peer_address, range(fleet.servers))]
+        elif self._scenario.has_simulated_peers() and name != "old-secret-filter":
+            options |= self._make_simulated_peer_options(placement)
         if placement.role == "filter":
             options |= {
                 "workers": None if is_linux else self._machine.filter_workers,

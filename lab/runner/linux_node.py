@@ -30,8 +30,6 @@ DEFAULT_GATEWAY_MAC = "02:00:00:00:00:00"
 NODE_MAC = "02:01:00:00:00:00"
 # As on a host with 16 GiB. In a shared table, each server's socket dump would walk every other's sockets.
 TCP_HASH_TABLE_SIZE = 131_072
-# Leaves room for connections that outlive their clients.
-TRANSIENT_CONNECTION_FACTOR = 1.5
 # Leaves room for an uneven hash.
 MAX_DESCRIPTOR_DEVIATIONS = 7
 KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
@@ -190,16 +188,8 @@ class LinuxNode(Node):
         if self.role == "filter":
             return 0
         scenario = self._scenario
-        arrival_count = scenario.get_peak_arrival_rate() * (scenario.clients.lifetime_s + 1)
-        probe_count = sum(probe.count for probe in scenario.probe)
-        bot_count = sum(
-            min(flood.count_scheduled(), flood.rate_pps * ((flood.idle_duration_s or 0) + 1))
-            + flood.count_scheduled() * scenario.clients.loss  # whose reset is lost
-            for flood in scenario.list_bot_floods()
-        )
         server_count = min(count for _, _, count in scenario.list_server_counts())
-        transient_count = TRANSIENT_CONNECTION_FACTOR * (arrival_count + probe_count + bot_count)
-        connection_count = (scenario.sessions.count + transient_count) / server_count
+        connection_count = scenario.estimate_connection_count() / server_count
         connection_count = min(connection_count, scenario.fleet.max_connections or math.inf)
         limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         descriptor_count = limit - MAX_DESCRIPTOR_DEVIATIONS * math.sqrt(limit)

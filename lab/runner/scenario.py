@@ -50,6 +50,8 @@ FloodKind = Literal["syn", "replay", "ack", "rst", "malformed", "syn_ack", "idle
 MEMIF_FLOOD_KINDS: tuple[FloodKind, ...] = ("syn", "ack", "rst", "syn_ack")
 # pass.max_server_core_increase compares the first flood with this long before it.
 CPU_BASELINE_S = 4
+# Leaves room for connections that outlive their clients.
+TRANSIENT_CONNECTION_FACTOR = 1.5
 
 
 def default_to(value: Any) -> Any:
@@ -249,6 +251,20 @@ class Scenario:
 
     def has_peers(self) -> bool:
         return self.lab.nodes == "linux" and self.lab.servers != "stock" and self.fleet.peers is not False
+
+    def has_simulated_peers(self) -> bool:
+        return self.lab.nodes == "simulated" and bool(self.fleet.peers)
+
+    def estimate_connection_count(self) -> float:
+        """The most that the servers have at once, generously."""
+        arrival_count = self.get_peak_arrival_rate() * (self.clients.lifetime_s + 1)
+        bot_count = sum(
+            min(flood.count_scheduled(), flood.rate_pps * ((flood.idle_duration_s or 0) + 1))
+            + flood.count_scheduled() * self.clients.loss  # whose reset is lost
+            for flood in self.list_bot_floods()
+        )
+        transient_count = arrival_count + bot_count + sum(probe.count for probe in self.probe)
+        return self.sessions.count + TRANSIENT_CONNECTION_FACTOR * transient_count
 
     def list_membership_events(self) -> list[Event]:
         """The joins and drains of servers."""

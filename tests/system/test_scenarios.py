@@ -373,3 +373,15 @@ def test_rehash_breaks_sessions_that_nothing_forwards(tmp_path):
     path = write_scenario(tmp_path, '[[event]]\nat_s = 0\naction = "rehash"\n')
     report = run_lab(tmp_path, path, "--set=sessions.count=200", "--set=duration_s=1", expected_code=1)
     assert 50 < report["figures"]["failures"]["broken_sessions"] < 150
+
+
+@pytest.mark.slow
+@pytest.mark.sanitized
+def test_simulated_peers_forward_moved_sessions_and_feed_the_filter(tmp_path):
+    path = write_scenario(tmp_path, make_event(1, "insert", "filter"), make_event(3, "remove", "server"),
+                          '[[event]]\nat_s = 2\naction = "rehash"\n')
+    floods = '[{kind="ack", interval_s=[0, 4], rate_pps=30_000, sent_twice=true}]'
+    report = run_lab(tmp_path, path, "--set=fleet={servers=3, peers=true, hashes_ingress_port=true}",
+                     "--set=sessions.count=200", f"--set=flood={floods}")
+    assert report["counters"]["filter"]["packets.screened"] > 0
+    assert report["promises"]["P9"]["verdict"] == "not exercised"

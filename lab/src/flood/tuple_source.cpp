@@ -76,7 +76,8 @@ void TupleSource::draw_client_flows(Random random, std::span<Flow> flows) const 
     addresses[index] = &population_.get_address(population_.draw_address_index(family, random));
     __builtin_prefetch(addresses[index]);
   });
-  visit_flows([&](size_t index, Family family) { flows[index] = draw_flow_from(*addresses[index], family, random); });
+  visit_flows(
+      [&](size_t index, Family family) { flows[index] = draw_flow_from(*addresses[index], family, random); });
 }
 
 void TupleSource::collect_distinct_flows(Random& random) {

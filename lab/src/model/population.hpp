@@ -60,7 +60,9 @@ class Population {
   uint32_t draw_address_index(Family family, Random& random) const {
     return get_pool(family).first_index + get_pool(family).sampler.draw_index(random);
   }
-  void prefetch_address_index(Family family, Random& random) const { get_pool(family).sampler.prefetch_index(random); }
+  void prefetch_address_index(Family family, Random& random) const {
+    get_pool(family).sampler.prefetch_index(random);
+  }
   const Endpoint& draw_service(Family family, Random& random) const {
     const std::vector<Endpoint>& services = get_pool(family).services;
     return services[services.size() == 1 ? 0 : random.draw_below(static_cast<uint32_t>(services.size()))];

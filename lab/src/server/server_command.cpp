@@ -3,13 +3,17 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <memory>
+#include <vector>
+
 #include "admission/random_key.hpp"
 #include "base/errors.hpp"
 #include "keyring/watcher.hpp"
 #include "node/daemon_command.hpp"
 #include "node/published.hpp"
 #include "server/completion/admission_metrics.hpp"
-#include "server/simulated_server.hpp"
+#include "server/simulated_peers.hpp"
 #include "tunnel/tunnel_listener.hpp"
 
 namespace syntick::lab {
@@ -67,7 +71,17 @@ class ServerWorker final : PacketSink {
     sampler_.set_ring(sample_ring);
   }
 
-  void run(WorkerContext& context, KeyReader keys) {
+  void enable_peers(const PeersConfig& config, const Endpoint& feed_endpoint, const Endpoint& own_tunnel) {
+    peers_ = std::make_unique<SimulatedPeers>(config, feed_endpoint, own_tunnel, server_,
+                                              static_cast<PacketSink&>(*this));
+    server_.set_directory(peers_.get());
+  }
+
+  void run(WorkerContext& context, KeyringWatcher& watcher) {
+    KeyReader keys = watcher.make_reader();
+    std::vector<int> descriptors{port_.get_descriptor()};
+    if (peers_) descriptors.push_back(peers_->get_descriptor());
+    const int64_t max_timeout_ms = peers_ ? SimulatedPeers::kPublishIntervalMs / 2 : INT32_MAX;
     while (context.continue_running()) {
       const bool has_input = port_.receive_datagrams();
       const int64_t now_ns = get_monotonic_ns();
@@ -76,9 +90,11 @@ class ServerWorker final : PacketSink {
       if (has_input) process_batches(live_keys, now_ns);
       server_.run_timers(live_keys, now_ms);
       port_.flush_packets();
+      if (peers_) peers_->serve_feed(watcher, now_ms);
       if (has_input && !port_.get_reader().is_drained()) continue;
-      const int64_t timeout_ms = std::max(server_.get_next_deadline_ms(now_ms) - now_ms, kTimerSlackMs);
-      context.wait_for_input(port_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
+      const int64_t timeout_ms =
+          std::clamp(server_.get_next_deadline_ms(now_ms) - now_ms, kTimerSlackMs, max_timeout_ms);
+      context.wait_for_input(descriptors, timeout_ms * kNanosecondsPerMillisecond);
     }
   }
 
@@ -93,8 +109,10 @@ class ServerWorker final : PacketSink {
     server_.update_load(now_ns, port_.get_reader().measure_queue(now_ns));
     while (const TunnelBatch* batch = port_.read_batch()) {
       sampler_.sample_batch(batch->packets, static_cast<uint64_t>(now_ns));
+      const Endpoint router = peers_ ? peers_->find_router(batch->peer) : batch->peer;
+      if (router.port == 0) continue;  // no router has sent anything since the start
       const BatchResult& result =
-          server_.process_batch(batch->packets, batch->peer, keys, now_ns / kNanosecondsPerMillisecond);
+          server_.process_batch(batch->packets, router, keys, now_ns / kNanosecondsPerMillisecond);
       if (result.reply_count == 0) continue;
       const uint32_t destination = port_.find_destination(batch->peer);
       for (uint32_t index = 0; index < batch->packets.size(); ++index) {
@@ -109,6 +127,7 @@ class ServerWorker final : PacketSink {
   TunnelPort& port_;
   BatchSampler sampler_;
   SimulatedServer server_;
+  std::unique_ptr<SimulatedPeers> peers_;
   Published<ServiceSet> service_updates_;
   uint64_t services_version_ = 0;
 };
@@ -126,6 +145,18 @@ class ServerDaemon final : public Daemon {
                         config_.admission.max_connections, 1, UINT32_MAX);
     options.add_string("replay-file", "FILE", "Keeps the replay memory across a restart",
                        config_.replay_path);
+    options.add_endpoint("feed-listen", "Serves a feed to filters, and forwards moved sessions",
+                         peers_.feed_endpoint);
+    options.add_string("owners-file", "FILE", "Shared by the servers that forward to each other",
+                       peers_.owners_path);
+    options.add_integer("owners-capacity", "The most sessions of those servers", peers_.capacity, 1,
+                        INT32_MAX);
+    options.add_integer("server-index", "Unique among them", peers_.server_index, 0,
+                        SharedOwners::kMaxServerCount - 1);
+    options.add_validator([this] {
+      if (peers_.feed_endpoint && (peers_.owners_path.empty() || !is_loopback(peers_.feed_endpoint->address)))
+        throw InputError("--feed-listen needs a loopback address and --owners-file");
+    });
     options.add_validator([this] {
       if (node_config_.worker_count == 1) return;
       throw InputError("a simulated server has one worker; remove --workers and start more servers");
@@ -140,19 +171,21 @@ class ServerDaemon final : public Daemon {
     config_.admission.deferral_handler.hash_key = generate_random_key();
     node.set_probe_log(*probe_log);
     ServerWorker worker(config_, listener_.get_port(0), *probe_log, node.get_sample_ring());
+    if (peers_.feed_endpoint)
+      worker.enable_peers(peers_, *peers_.feed_endpoint, listener_.get_sockets()[0].get_local_endpoint());
     add_server_metrics(node.get_metrics(), worker.get_server());
     node.add_traffic_source(
         [&](TrafficCounts& totals) { worker.get_server().get_counters().traffic.add_to_totals(totals); });
     node.set_reload_handler([&](const ServiceSet& services) { worker.set_services(services); });
-    node.add_worker("server", [&](WorkerContext& context) {
-      worker.run(context, node.get_keyring_watcher().make_reader());
-    });
+    node.add_worker("server",
+                    [&](WorkerContext& context) { worker.run(context, node.get_keyring_watcher()); });
     node.run();
   }
 
  private:
   NodeConfig node_config_;
   ServerConfig config_;
+  PeersConfig peers_;
   TunnelListener listener_;
 };
 

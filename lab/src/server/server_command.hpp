@@ -2,6 +2,7 @@
 //
 //   --app NAME            echo (the default), echo-once, greeting or game; see application.hpp
 //   --max-connections N   SYNs are shed from 7/8 of N, and completions are reset at N
+//   --feed-listen, --owners-file, --owners-capacity, --server-index   see simulated_peers.hpp
 //
 // Counters in /status, beside those of the admission core (server/metrics.hpp):
 //   packets{outcome}, connections_open, connections_closed{fin,reset,timeout,replaced},

@@ -174,6 +174,12 @@ int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
 Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
                                         const LiveKeys& keys, int64_t now_ms, bool is_submission) {
   uint32_t index = sessions_.find(segment.flow);
+  if (index == kNoIndex && directory_ != nullptr) {
+    const uint32_t size = uint32_t{segment.payload_offset} + segment.payload_size;
+    if (directory_->forward_segment(
+            segment.flow, is_submission ? PacketView{} : PacketView{payload - segment.payload_offset, size}))
+      return Reason::kExistingConnection;
+  }
   const Tuple tuple = index == kNoIndex ? Tuple{} : inspect_tuple(sessions_[index].connection, segment);
   const uint32_t options_size = segment.payload_offset - segment.tcp_offset - kTcpHeaderSize;
   const uint32_t sack_start = tuple.state == TupleState::kOpen && !is_submission
@@ -199,6 +205,8 @@ Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* p
       erase_session(index);
       [[fallthrough]];
     case Action::kAccept:
+      if (directory_ != nullptr && !directory_->claim_session(segment.flow))
+        return Reason::kExistingConnection;
       index = open_session(segment, decision, peer, now_ms);
       break;
     case Action::kDeliver:
@@ -264,7 +272,14 @@ void SimulatedServer::count_close(Session& session, CloseReason reason) {
   counters_.connections_closed[static_cast<size_t>(reason)].add();
 }
 
+std::vector<Flow> SimulatedServer::list_flows() const {
+  std::vector<Flow> flows;
+  sessions_.visit_indexes([&](uint32_t index) { flows.push_back(sessions_.get_flow(index)); });
+  return flows;
+}
+
 void SimulatedServer::erase_session(uint32_t index) {
+  if (directory_ != nullptr) directory_->release_session(sessions_.get_flow(index));
   timers_.cancel(index);
   sessions_.erase(index);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "probe/log.hpp"
 #include "responder/shedder.hpp"
@@ -48,6 +49,19 @@ class PacketSink {
   ~PacketSink() = default;
 };
 
+// Knows the sessions of the other servers.
+class SessionDirectory {
+ public:
+  // True if another server has `flow`. That one then gets `packet`, unless it is empty.
+  virtual bool forward_segment(const Flow& flow, PacketView packet) = 0;
+  // False if another server was first.
+  virtual bool claim_session(const Flow& flow) = 0;
+  virtual void release_session(const Flow& flow) = 0;
+
+ protected:
+  ~SessionDirectory() = default;
+};
+
 // All times are monotonic.
 class SimulatedServer {
  public:
@@ -56,8 +70,10 @@ class SimulatedServer {
   // Ends no connection, but those of a removed service get no more segments.
   void set_services(const ServiceSet& services) { responder_.set_services(services); }
 
-  // Optional. Keeps the pointer.
+  // Optional. Both keep the pointer.
   void set_probe_log(ProbeLog* log) { probe_log_ = log; }
+  void set_directory(SessionDirectory* directory) { directory_ = directory; }
+  std::vector<Flow> list_flows() const;
 
   // Optional. Call before the batches of each receive call, so that SYNs are shed under overload.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
@@ -110,6 +126,7 @@ class SimulatedServer {
   ServerConfig config_;
   PacketSink& sink_;
   ProbeLog* probe_log_ = nullptr;
+  SessionDirectory* directory_ = nullptr;
   Responder responder_;
   Shedder shedder_;
   ReplayStorage replay_storage_;
