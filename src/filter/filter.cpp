@@ -68,15 +68,20 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   const bool is_selecting =
       state_->shares.is_selecting(shed_state_) && keys.count != 0 && !state_->standby.is_standing_by(now_ns_);
   const PacketMask* refused = limiter_.find_refused_sources(packets);
-  if (is_selecting) {
+  // Only if no step below can take a reply back. A reload that comes meanwhile applies to the next batch.
+  const bool is_in_place = allows_in_place_replies_ && !is_selecting && !limiter_.is_enabled() &&
+                           !state_->shares.has_cap() && !state_->standby.is_standing_by(now_ns_);
+  if (is_in_place) {
+    responder_.process_in_place(packets, keys, result_);
+  } else if (is_selecting) {
     process_selected_packets(responder_, packets, refused, keys, *state_, shed_state_, now_ns_, result_);
   } else {
     responder_.process_batch(packets, keys, kMaxBatchSize, result_);
   }
   shed_state_.shedder.count_packets(packet_count, result_.reply_count + result_.shed_count);
   limiter_.limit_packets(packets, get_services(), keys, result_);
-  if (!pass_syns_on_standby(packets)) {
-    if (!is_selecting) {
+  if (!pass_syns_on_standby(packets, is_in_place)) {
+    if (!is_selecting && !is_in_place) {
       result_.limit_replies(packet_count,
                             state_->shares.admit_all_syns(shed_state_, result_.reply_count, now_ns_));
     }
@@ -99,7 +104,7 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
 }
 
 // The servers' own TCP decides about a SYN's MSS and options, as it would without a filter.
-bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
+bool Filter::pass_syns_on_standby(std::span<const PacketView> packets, bool is_in_place) {
   if (state_->standby.rate.load() == 0) return false;
   const auto packet_count = static_cast<uint32_t>(packets.size());
   uint64_t syns[kMaxBatchSize / kMaxChunkSize]{};  // one bit for each packet
@@ -113,7 +118,7 @@ bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
     bits &= find_bytes(result_.tcp_flags + first, kSyn, kSyn) & get_chunk_mask(first, packet_count);
     syn_count += static_cast<uint32_t>(std::popcount(bits));
   }
-  if (!state_->standby.should_pass_syns(syn_count, now_ns_, queue_delay_ns_)) return false;
+  if (!state_->standby.should_pass_syns(syn_count, now_ns_, queue_delay_ns_) || is_in_place) return false;
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
     visit_bits(syns[first / kMaxChunkSize], first, [&](uint32_t index) {
       result_.outcomes[index] = Outcome::kStandby;

@@ -37,6 +37,8 @@ class Filter {
 
   // See Responder::set_prefetch_queue().
   void set_prefetch_queue(PrefetchQueue* queue) { responder_.set_prefetch_queue(queue); }
+  // Lets replies overwrite their SYNs; see Responder::process_in_place().
+  void allow_in_place_replies() { allows_in_place_replies_ = true; }
   const ServiceSet& get_services() const { return responder_.get_services(); }
 
   // Call before the batches of each receive call.
@@ -51,7 +53,7 @@ class Filter {
 
  private:
   void concentrate_shedding();
-  bool pass_syns_on_standby(std::span<const PacketView> packets);
+  bool pass_syns_on_standby(std::span<const PacketView> packets, bool is_in_place);
   void pass_known_syns(std::span<const PacketView> packets);
   void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
   uint32_t count_outcomes(uint32_t packet_count);
@@ -63,6 +65,7 @@ class Filter {
   SegmentScreen screen_;
   const Published<ServiceSet>* service_updates_ = nullptr;
   uint64_t services_version_ = 0;
+  bool allows_in_place_replies_ = false;
   ProbeLog* probe_log_ = nullptr;
   BatchSampler sampler_;
   std::shared_ptr<FilterState> state_;

@@ -207,6 +207,7 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
     BatchResult result;
     LaneJob list_job = is_whole ? job : make_job({list.packets, list.count}, job.services, job.key, result);
     list_job.packets = list.packets;
+    list_job.is_in_place = false;  // some are copies
     list_job.prefetch_queue = job.prefetch_queue;
     list_job.known_syns = job.known_syns;
     kernels.get_family(is_ipv4).process_packets(list_job);
@@ -275,8 +276,16 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
   result.count_outcomes(packet_count);
 }
 
+void Responder::process_in_place(std::span<const PacketView> packets, const LiveKeys& keys,
+                                 BatchResult& result) const {
+  const auto packet_count = static_cast<uint32_t>(packets.size());
+  process_range(packets, 0, packet_count, keys, false, result, known_syns_.tags != nullptr);
+  result.count_outcomes(packet_count);
+}
+
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
-                              const LiveKeys& keys, bool is_shedding, BatchResult& result) const {
+                              const LiveKeys& keys, bool is_shedding, BatchResult& result,
+                              bool is_in_place) const {
   const uint32_t count = end - first;
   Outcome* const outcomes = result.outcomes + first;
   if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
@@ -284,6 +293,7 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
         make_job(packets.subspan(first, count), &services_, is_shedding ? nullptr : keys.keys, result, first);
     job.prefetch_queue = prefetch_queue_;
     job.known_syns = known_syns_;
+    job.is_in_place = is_in_place;
     run_kernels(*kernels_, job);
   } else {
     std::fill_n(outcomes, count, kUndecided);

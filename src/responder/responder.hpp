@@ -58,6 +58,9 @@ class Responder {
   // kPacketReadSize bytes must be readable at each packet.
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
+  // Has no budget, and may overwrite a SYN with its reply, whose size then has kInPlaceFlag. Keeps the SYNs
+  // that have a probe flag or a known flag. kPacketReadSize bytes must be writable at each packet.
+  void process_in_place(std::span<const PacketView> packets, const LiveKeys& keys, BatchResult& result) const;
 
   // Processes the packets at `indexes` of a batch, without a budget. The counts of `result` stay valid only
   // if these are kShed SYNs.
@@ -89,7 +92,7 @@ class Responder {
 
  private:
   void process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
-                     bool is_shedding, BatchResult& result) const;
+                     bool is_shedding, BatchResult& result, bool is_in_place = false) const;
   Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint32_t index,
                          BatchResult& result) const;
 

@@ -36,7 +36,8 @@ void run_reflector(const std::string& device, int cpu, uint16_t ring_size) {
       }
       for (size_t index = 0; index < frames.size(); ++index) {
         if (index % PrefetchQueue::kStepSize == 0) prefetches.prefetch_step<false>();
-        address_to_sender(const_cast<uint8_t*>(batch.payloads[index].data) - kEthernetHeaderSize);
+        __m128i* header = get_link_header(batch.payloads[index]);
+        _mm_storeu_si128(header, swap_addresses(_mm_loadu_si128(header)));
       }
       queue.transmit_frames(frames, prefetches);
     }

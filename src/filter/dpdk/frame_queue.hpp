@@ -17,11 +17,14 @@ namespace syntick {
 
 inline uint8_t* get_frame_data(rte_mbuf* frame) { return rte_pktmbuf_mtod(frame, uint8_t*); }
 
-// As swap_mac_addresses(), with one store.
-inline void address_to_sender(uint8_t* frame) {
-  const __m128i order = _mm_setr_epi8(6, 7, 8, 9, 10, 11, 0, 1, 2, 3, 4, 5, 12, 13, 14, 15);
-  auto* header = reinterpret_cast<__m128i*>(frame);
-  _mm_storeu_si128(header, _mm_shuffle_epi8(_mm_loadu_si128(header), order));
+// As swap_mac_addresses(), for a frame's first 16 bytes.
+inline __m128i swap_addresses(__m128i header) {
+  return _mm_shuffle_epi8(header, _mm_setr_epi8(6, 7, 8, 9, 10, 11, 0, 1, 2, 3, 4, 5, 12, 13, 14, 15));
+}
+
+// `payload` is one of FrameQueue::Batch.
+inline __m128i* get_link_header(PacketView payload) {
+  return reinterpret_cast<__m128i*>(const_cast<uint8_t*>(payload.data - kEthernetHeaderSize));
 }
 
 class FrameQueue {

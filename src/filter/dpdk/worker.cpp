@@ -38,13 +38,19 @@ struct FamilyBits {
   uint64_t ipv6 = 0;
 };
 
-// Finds, among the frames of four `payloads`, the untagged IP packets for `mac_address`.
-SYNTICK_INLINE FamilyBits find_untagged_packets(const PacketView* payloads, MacAddress mac_address) {
+// Addresses the frames of four `payloads` to their senders, and finds those that were untagged IP packets for
+// `mac_address`.
+SYNTICK_INLINE FamilyBits swap_and_classify_frames(const PacketView* payloads, MacAddress mac_address) {
   using Words = int32_t __attribute__((vector_size(16)));
-  const auto load_header = [&](int index) {
-    return _mm_loadu_ps(reinterpret_cast<const float*>(payloads[index].data - kEthernetHeaderSize));
-  };
-  __m128 words[] = {load_header(0), load_header(1), load_header(2), load_header(3)};
+  __m128i* const headers[] = {get_link_header(payloads[0]), get_link_header(payloads[1]),
+                              get_link_header(payloads[2]), get_link_header(payloads[3])};
+  // A frame can occur twice, so all loads precede the stores.
+  __m128 words[4];
+  SYNTICK_UNROLL
+  for (int index = 0; index < 4; ++index) words[index] = __m128(_mm_loadu_si128(headers[index]));
+  SYNTICK_UNROLL
+  for (int index = 0; index < 4; ++index)
+    _mm_storeu_si128(headers[index], swap_addresses(__m128i(words[index])));
   _MM_TRANSPOSE4_PS(words[0], words[1], words[2], words[3]);
   const auto* views = reinterpret_cast<const float*>(payloads);
   const __m128 sizes = _mm_movelh_ps(_mm_unpackhi_ps(_mm_loadu_ps(views), _mm_loadu_ps(views + 4)),
@@ -105,6 +111,7 @@ DpdkWorker::DpdkWorker(uint16_t index, DpdkPort& port, Filter& filter, KeyReader
       keys_(keys),
       host_link_(host_link) {
   filter.set_prefetch_queue(&prefetch_queue_);
+  filter.allow_in_place_replies();
   for (const PortQueue queue : port.get_layout().list_worker_queues(index)) queues_.emplace_back(port, queue);
 }
 
@@ -168,7 +175,7 @@ void DpdkWorker::sort_frames(Batch& batch) {
     FamilyBits bits;
     for (uint32_t end = RTE_ALIGN_CEIL(std::min(count - first, 64U), 4); end != 0; end -= 4) {
       if (end % kFramesPerPrefetchStep == 0) prefetch_queue_.prefetch_step();
-      const FamilyBits found = find_untagged_packets(packets + first + end - 4, mac_address);
+      const FamilyBits found = swap_and_classify_frames(packets + first + end - 4, mac_address);
       bits = {bits.ipv4 << 4 | found.ipv4, bits.ipv6 << 4 | found.ipv6};
     }
     const uint64_t all = get_chunk_mask(first, count);
@@ -199,7 +206,7 @@ bool DpdkWorker::find_tagged_packet(rte_mbuf* frame, PacketView& packet) const {
   const uint8_t* data = get_frame_data(frame);
   const uint32_t offset = find_ip_header(data, data + frame->data_len);
   packet = {data + offset, frame->data_len - offset};
-  return offset != 0 && load_mac_address(data) == mac_address_;
+  return offset != 0 && load_mac_address(data + kMacAddressSize) == mac_address_;
 }
 
 template <bool kIsIpv4>
@@ -215,7 +222,6 @@ void DpdkWorker::filter_packets(Batch& batch, const LiveKeys& keys) {
     if (outcome == Outcome::kOtherTraffic && !is_for_service(packets[index])) {
       batch.for_host.add_frame(frame_index);
     } else if (get_verdict(outcome) == Verdict::kPass) {
-      address_to_sender(get_frame_data(frames[frame_index]));
       batch.passed.add_frame(frame_index);
       ++batch.passed_count;
     } else {
@@ -226,11 +232,10 @@ void DpdkWorker::filter_packets(Batch& batch, const LiveKeys& keys) {
   const auto write_reply = [&](size_t index) __attribute__((always_inline)) {
     constexpr size_t kCopySize = (sizeof(SynAck<uint32_t, kIsIpv4>::words) + 15) / 16 * 16;
     rte_mbuf* frame = frames[frame_indexes[index]];
-    auto* packet = const_cast<uint8_t*>(packets[index].data);
-    const size_t link_header_size = frame->data_len - packets[index].size;
-    frame->pkt_len = frame->data_len = link_header_size + result.reply_sizes[index];
-    address_to_sender(packet - link_header_size);
-    std::memcpy(packet, result.replies[index], kCopySize);
+    const uint32_t size = result.reply_sizes[index];
+    frame->pkt_len = frame->data_len = frame->data_len - packets[index].size + (size & ~kInPlaceFlag);
+    if ((size & kInPlaceFlag) == 0)
+      std::memcpy(const_cast<uint8_t*>(packets[index].data), result.replies[index], kCopySize);
     *output_end++ = frame;
   };
   // A flood's SYNs come in runs, which need no test for each.
@@ -264,6 +269,7 @@ bool DpdkWorker::is_for_service(PacketView packet) const {
 }
 
 void DpdkWorker::pass_to_host(rte_mbuf* frame, QueueRole role) {
+  swap_mac_addresses(get_frame_data(frame));  // undoes sort_frames()
   if (host_link_ != nullptr && host_link_->pass_frame(frame, role == QueueRole::kControl))
     return counters_.host_frames.add();
   counters_.host_drops.add();

@@ -45,7 +45,7 @@ class alignas(64) DpdkWorker {
   uint32_t serve_queue(FrameQueue& queue, int64_t now_ns);
   uint32_t transmit_host_frames();
   void sort_frames(Batch& batch);
-  // False unless `frame` has an IP packet for the port's MAC address.
+  // False unless `frame`, with swapped addresses, has an IP packet for the port's MAC address.
   bool find_tagged_packet(rte_mbuf* frame, PacketView& packet) const;
   template <bool kIsIpv4>
   void filter_packets(Batch& batch, const LiveKeys& keys);

@@ -30,6 +30,8 @@ class Limiter {
     if (auto limits = updates_->take_update(version_)) set_limits(*limits);
   }
 
+  bool is_enabled() const { return is_enabled_; }
+
   // Call first for each batch. Returns the packets that must get no reply, or null if there can be none.
   const PacketMask* find_refused_sources(std::span<const PacketView> packets) {
     return is_enabled_ ? look_up_sources(packets) : nullptr;

@@ -78,9 +78,9 @@ struct Avx2Lanes {
     for (int index = 0; index < 4; ++index)
       blocks[index] = Word(_mm256_loadu2_m128i(high + index, low + index));
   }
-  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t (*packets)[kMaxReplySize], int offset) {
-    auto* low = reinterpret_cast<__m128i*>(packets[0] + offset);
-    auto* high = reinterpret_cast<__m128i*>(packets[4] + offset);
+  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t* const* outputs) {
+    auto* low = reinterpret_cast<__m128i*>(outputs[0]);
+    auto* high = reinterpret_cast<__m128i*>(outputs[1]);
     SYNTICK_UNROLL
     for (int index = 0; index < 4; ++index)
       _mm256_storeu2_m128i(high + index, low + index, __m256i(blocks[index]));

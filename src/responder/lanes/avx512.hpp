@@ -106,11 +106,10 @@ struct Avx512Lanes {
       blocks[index + 1] = Word(_mm512_shuffle_i32x4(first, second, 0xdd));
     }
   }
-  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t (*packets)[kMaxReplySize], int offset) {
+  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t* const* outputs) {
     transpose_blocks(blocks);
     SYNTICK_UNROLL
-    for (int index = 0; index < 4; ++index)
-      _mm512_storeu_si512(packets[4 * index] + offset, __m512i(blocks[index]));
+    for (int index = 0; index < 4; ++index) _mm512_storeu_si512(outputs[index], __m512i(blocks[index]));
   }
 };
 

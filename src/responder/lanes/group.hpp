@@ -27,6 +27,7 @@ class Group {
   Word option_word_count;
   Word outcome;
   Word service_index;  // for every outcome but kUndecided
+  Word known_flag;
   Word hash_low;
   Word hash_high;
 

@@ -17,6 +17,8 @@ inline constexpr uint32_t kPacketReadSize = 128;
 // minimal IP header. All other packets get this outcome, for the general parser to replace.
 inline constexpr Outcome kUndecided = Outcome::kFragment;
 inline constexpr uint32_t kMaxChunkSize = 64;
+// Added to the size of a reply that has overwritten its SYN.
+inline constexpr uint8_t kInPlaceFlag = 0x80;
 
 struct KeyedHash;
 struct KnownSynTags;
@@ -41,6 +43,8 @@ struct LaneJob {
   uint8_t* known_flags;
   KnownSynLookup known_syns{};
   PrefetchQueue* prefetch_queue = nullptr;  // nullptr: the packets lie back to back
+  // Replies may overwrite their SYNs, except probes and those that may be known. Needs `known_syns`.
+  bool is_in_place = false;
 };
 
 struct FamilyKernels {

@@ -25,6 +25,7 @@ class Pipeline {
   using Word = typename Lanes::Word;
   using Bytes = typename Lanes::Bytes;
   using PacketGroup = Group<Lanes, kIsIpv4>;
+  using Reply = SynAck<Word, kIsIpv4>;
   using Identity = typename PacketGroup::Identity;
 
   static constexpr uint32_t kGroupCount = 4;
@@ -55,8 +56,8 @@ class Pipeline {
     if (!has_common_layouts) scan_options(groups);
     if (job_.key != nullptr && syn_lanes != 0) {
       for (uint32_t index = 0; index < group_count && job_.known_syns.tags != nullptr; ++index) {
-        Lanes::store_bytes(match_known_syns<Lanes>(job_.known_syns, groups_[index].identity),
-                           job_.known_flags + first + index * Lanes::kCount);
+        groups_[index].known_flag = match_known_syns<Lanes>(job_.known_syns, groups_[index].identity);
+        Lanes::store_bytes(groups_[index].known_flag, job_.known_flags + first + index * Lanes::kCount);
       }
       for (uint32_t index = 0; index < group_count; index += 2)
         hash_groups(*groups[index], *groups[index + 1]);
@@ -71,11 +72,15 @@ class Pipeline {
       const uint32_t offset = first + index * Lanes::kCount;
       Lanes::store_bytes(groups_[index].service_index, job_.service_indexes + offset);
       Lanes::store_bytes(groups_[index].offer.tcp_flags & 0xff, job_.tcp_flags + offset);
-      const Word raw_window = groups_[index].offer.tcp_flags >> 8;  // it follows the flags
-      Lanes::store_bytes(Word(raw_window == to_wire(kProbeWindow) >> 16) & 1, job_.probe_flags + offset);
+      Lanes::store_bytes(get_probe_flag(groups_[index]), job_.probe_flags + offset);
       Lanes::store_bytes(outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome,
                          job_.outcomes + offset);
     }
+  }
+
+  static SYNTICK_INLINE Word get_probe_flag(const PacketGroup& group) {
+    const Word raw_window = group.offer.tcp_flags >> 8;  // it follows the flags
+    return Word(raw_window == to_wire(kProbeWindow) >> 16) & 1;
   }
 
   SYNTICK_INLINE void prefetch_packets() {
@@ -167,7 +172,6 @@ class Pipeline {
 
   // Lanes with another outcome are written too; nothing reads their replies.
   SYNTICK_INLINE void write_replies(const PacketGroup& group, uint32_t first) {
-    using Reply = SynAck<Word, kIsIpv4>;
     // Their scales must not send the group down the slower path for rare ones.
     SynOffer<Word> offer = group.offer;
     offer.window_scale = group.outcome == PacketGroup::to_word(Outcome::kSynAnswered)
@@ -175,9 +179,27 @@ class Pipeline {
                              : broadcast<Word>(uint32_t{kNoWindowScale});
     Reply reply;
     build_syn_ack<Lanes>(job_.key->server, group.identity, offer, group.hash_low, group.hash_high, reply);
-    Lanes::store_bytes(reply.size, job_.reply_sizes + first);
     prefetch_packets();
-    store_words<Lanes, Reply::kWordCount>(reply.words, job_.replies + first);
+    // The padding of an IPv6 reply would touch another cache line.
+    if (kIsIpv4 && job_.is_in_place && job_.count - first >= Lanes::kCount)
+      return store_in_place(group, reply, first);
+    Lanes::store_bytes(reply.size, job_.reply_sizes + first);
+    store_words<Lanes, Reply::kWordCount>(reply.words,
+                                          [&](uint32_t lane) { return job_.replies[first + lane]; });
+  }
+
+  // The SYNs are still in the first-level cache, which they leave before the batch ends.
+  SYNTICK_INLINE void store_in_place(const PacketGroup& group, const Reply& reply, uint32_t first) {
+    const Word is_kept = (group.outcome ^ PacketGroup::to_word(Outcome::kSynAnswered)) | group.known_flag |
+                         get_probe_flag(group);
+    Lanes::store_bytes(is_kept != 0 ? reply.size : reply.size | kInPlaceFlag, job_.reply_sizes + first);
+    PacketView outputs[Lanes::kCount];
+    __builtin_memcpy(outputs, job_.packets + first, sizeof(outputs));
+    for (uint32_t lanes = Lanes::find_zeros(is_kept) ^ ((1U << Lanes::kCount) - 1); lanes != 0;
+         lanes &= lanes - 1)
+      outputs[__builtin_ctz(lanes)].data = job_.replies[first + __builtin_ctz(lanes)];
+    store_words<Lanes, Reply::kWordCount>(
+        reply.words, [&](uint32_t lane) { return const_cast<uint8_t*>(outputs[lane].data); });
   }
 
   const LaneJob job_;

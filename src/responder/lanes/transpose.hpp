@@ -34,8 +34,9 @@ SYNTICK_INLINE void load_words(const PacketView* packets, int first, typename La
 }
 
 // Stores kCount words to each lane's packet, padded with zeros to a multiple of 16 words.
-template <class Lanes, int kCount>
-SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t (*packets)[kMaxReplySize]) {
+// get_packet(lane) returns its address.
+template <class Lanes, int kCount, class GetPacket>
+SYNTICK_INLINE void store_words(const typename Lanes::Word* words, GetPacket get_packet) {
   using Word = typename Lanes::Word;
   SYNTICK_UNROLL
   for (int first = 0; first < kCount; first += 16) {
@@ -48,7 +49,11 @@ SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t (*pac
     SYNTICK_UNROLL
     for (int row = 0; row < 4; ++row) {
       Word blocks[4] = {rows[row], rows[4 + row], rows[8 + row], rows[12 + row]};
-      Lanes::store_blocks(blocks, packets + row, 4 * first);
+      uint8_t* outputs[Lanes::kCount / 4];
+      SYNTICK_UNROLL
+      for (uint32_t index = 0; index < Lanes::kCount / 4; ++index)
+        outputs[index] = get_packet(row + 4 * index) + 4 * first;
+      Lanes::store_blocks(blocks, outputs);
     }
   }
 }
