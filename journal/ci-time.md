@@ -62,7 +62,7 @@ It now loads its rules first, holds the locks for 0.2 s, and is `exclusive`. The
 three minutes to each sanitizer's step.
 
 The same run showed F17. The router's BIRD took 0.2 and 0.4 s to remove the BFD session of a closed BGP session, so that session came up once more, and the filter
-rejected its successor's discriminator for 2.55 s each time.
+rejected its successor's discriminator for 2.55 s each time. It is [fixed](overloaded-filter-liveness.md#the-second-departure-f17).
 
 ## Not used
 

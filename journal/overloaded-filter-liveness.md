@@ -39,6 +39,19 @@ Servers share the node's file, so the router now asks them for a packet every 20
 Linux probes about twice a minute, so a flood of a few seconds shows neither ARP fault. `ucast_solicit` would also keep the entry, but would take minutes to find a
 new MAC address. Permanent entries never would.
 
+## The second departure (F17)
+
+The router's BIRD deletes a dynamic neighbor's BFD session when BGP closes, and creates one with another discriminator. If the filter's session is still up, it rejects the
+new one, expires 2.55 s later, and ends the BGP session that has just started. CI met that when the router's BIRD lacked CPU time. `birdc restart` of the filter's protocol shows it every time.
+
+| Option | Verdict |
+|---|---|
+| No `bfd on` in the filter's BGP | Argued. With hold time 0 and no TCP keepalive in BIRD 2.0, it would never notice a router that has lost the session. |
+| Reconnecting after 4 s instead of 1 s | Argued. Every failover would then last as long as this rare one. |
+| **A static BFD neighbor on the router**, which `syntick router insert` and `restore` write | BGP starts once instead of twice. The router sends 100 packets/s to a retired filter until its file is deleted. |
+
+A restart of the router's whole BIRD still replaces the session.
+
 ## Results
 
 `tests/linux/test_overloaded_filter.py` polls the filter's ring every 50 ms, sends ten times that capacity for 6 s, and speeds up ARP and NDP. One run of each row for IPv4 and for IPv6, with the filter still at 3 × 50 ms, as in the next table:

@@ -46,6 +46,7 @@ void Blocks::insert_filters(const Addresses& filters) const {
   }
   try {
     for (const std::string& address : filters) prepare_block(address);
+    write_bfd_neighbors(filters);
     for (const RouteState block : {RouteState::kRemoved, RouteState::kEjected})
       set_block(filters, block, false);
     apply_blocks(filters);
@@ -72,6 +73,7 @@ void Blocks::block_filters(const Addresses& filters, RouteState block) const try
 }
 
 void Blocks::restore_filters(const Addresses& filters) const {
+  write_bfd_neighbors(filters);
   set_block(filters, RouteState::kEjected, false);
   apply_blocks(filters);
   wait_for_states(filters, {RouteState::kInPath, RouteState::kRemoved});
@@ -87,6 +89,17 @@ std::filesystem::path Blocks::prepare_block(const std::string& address) const {
   if (!has_content(path))
     write_file(path, fmt::format("if from = {} then return true;\n", address), WriteMode::kReplace, 0644);
   return path;
+}
+
+// Only BIRD reads these, and router-bird.conf says why. A full disk must not keep a filter out of the path.
+void Blocks::write_bfd_neighbors(const Addresses& filters) const try {
+  for (const std::string& address : filters) {
+    const std::filesystem::path path = directory_ / fmt::format("bfd-filter-{}.conf", address);
+    if (!has_content(path))
+      write_file(path, fmt::format("neighbor {};\n", address), WriteMode::kReplace, 0644);
+  }
+} catch (const std::runtime_error& error) {
+  log_warning("{}", error.what());
 }
 
 RouteState Blocks::get_block(const std::string& address) const {

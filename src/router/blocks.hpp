@@ -31,6 +31,7 @@ class Blocks {
  private:
   std::filesystem::path get_block_path(const std::string& address, RouteState block) const;
   std::filesystem::path prepare_block(const std::string& address) const;
+  void write_bfd_neighbors(const Addresses& filters) const;
   RouteState get_block(const std::string& address) const;
   void set_block(const Addresses& filters, RouteState block, bool is_set) const;
   void apply_blocks(const Addresses& filters) const;

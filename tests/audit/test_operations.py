@@ -78,7 +78,9 @@ def check_validity(record):
     flood_share = record.select_entries("generators")[0].flood_share
     operations = [entry for entry in record.select_entries("operation") if entry.name not in LINK_CUTS]
     drop_count = sum(operation.drop_count for operation in operations)
-    bfd_failure_count = sum(operation.bfd_failure_count for operation in operations)
+    # The router keeps a filter's BFD session, so that session fails once when the filter's BIRD stops.
+    bfd_failure_count = sum(max(0, operation.bfd_failure_count - (operation.name == "reboot_filter"))
+                            for operation in operations)
     summary = (f"heartbeats at most {stall_s:.3f} s apart, {flood_share:.2%} of the flood sent; on intact "
                f"links {drop_count} frames dropped and {bfd_failure_count} BFD failures")
     if stall_s > MAX_HEARTBEAT_INTERVAL_S or flood_share < MIN_FLOOD_SHARE or drop_count or bfd_failure_count:

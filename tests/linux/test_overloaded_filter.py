@@ -170,3 +170,19 @@ def test_healthy_filter_outlasts_a_stall_of_its_bird(bed):
     bed.fleet.filter.bird.send_signal(signal.SIGCONT)
     bed.router.wait_for_filter_route(is_expected=True)
     check_promise(bed.router.count_bfd_failures() == old_failure_count, "the router withdrew the filter")
+
+
+def test_filter_leaves_only_once_when_the_router_restarts_its_bgp_session(bed):
+    """The router does so after each BFD timeout. The filter would reject a BFD session that replaced its own."""
+    def count_bgp_starts():
+        return bed.launcher.get_log_path("router-bird").read_text().count(": BGP session established")
+
+    bed.start_fleet(tolerates_stalls=True)
+    bed.router.wait_for_sessions(2)
+    old_count = count_bgp_starts()
+    name = bed.router.run_birdc('show protocols "filter?"').splitlines()[-1].split()[0]
+    bed.router.run_birdc(f"restart {name}")
+    wait_until(lambda: count_bgp_starts() > old_count, "a new BGP session")
+    bed.router.wait_for_sessions(2)
+    bed.router.wait_for_filter_route(is_expected=True)
+    assert count_bgp_starts() == old_count + 1
