@@ -23,6 +23,12 @@ A node names a flood after 1.25 to 1.5 s, because it waits for each SYN's comple
 A needless insertion costs little, so `watch` has its own, less careful test: the SYNs of one 250 ms poll, minus 1.5 times the connections. Two polls above 2,000/s
 are a flood, and so is one above 20,000/s. The nodes' reports cover the other kinds, and SYN floods that hide among many players.
 
+That test first knew only SYNs, so an ACK flood took up to 2 s. `/status` now has the current count of each kind, and the same two rules apply to all five, with the nodes' allowance for each handshake.
+
+An insertion is needless but harmful if the filter cannot reduce the flood. By a prototype's figures an XDP core forwards 2 M ACKs/s, where 60 servers drop 25 M/s with one core each. `watch` used to insert
+for every kind except other ports; it now asks each filter what it would drop. Inserting anyway, because attackers switch to SYNs, would gain under a second once.
+Removal asks less: any flood holds, and so do the filters' drops, since a filter that works hides the flood from the servers.
+
 In the trial's heaviest run, 178 of 245 lines of `watch` said that the servers had stopped or resumed replying. A rule that needs their counts fails exactly then.
 So the timeouts of most servers count as a flood too, and a filter's fitness is remembered for 10 s. Refused connections do not count: that is a stopped daemon.
 
@@ -40,7 +46,7 @@ In the one run over 1 s, the command took 0.66 s instead of the usual 0.03 s, pr
 
 - At a load average of 130, insertions took 0.6 to 3.5 s, and `route_status_command` once timed out. One thread ran both the reads and the changes, so an insertion could wait 5 s for a read. Each now has its own.
 - With the same seed for every flood, the later ones at 5,000 SYN/s took 1.1 to 1.3 s. Their tuples still had half-open sockets, and `/status` counts such SYNs among a connection's packets,
-  so only the nodes' slower detection saw them. That remains so. The fix would be a current count of all SYNs in `/status`.
+  so only the nodes' slower detection saw them. The count by kind includes them.
 
 ## Safety in advance
 

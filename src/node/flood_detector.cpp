@@ -15,9 +15,6 @@ constexpr size_t kWindowLength = 4;
 constexpr size_t kWindowAge = 2;
 constexpr size_t kOldestAge = kWindowAge + kWindowLength;
 constexpr int64_t kEndDelayMs = 1000;
-// What a real connection may cause of each kind: its SYN, its RST, and segments of the session that it
-// replaces.
-constexpr double kPacketsPerHandshake[kFloodKindCount] = {1, 2, 1, 0, 0};
 
 bool is_ongoing(const FloodDetector::Series& series) { return series.flood && !series.flood->duration_ms; }
 

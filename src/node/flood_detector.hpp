@@ -17,6 +17,9 @@ class FloodDetector {
   // In packets per second that real connections do not explain. Far above background scanning, and a small
   // fraction of what one core handles.
   static constexpr double kStartRate = 2000;
+  // What a real connection may cause of each kind: its SYN, its RST, and segments of the session that it
+  // replaces.
+  static constexpr double kPacketsPerHandshake[kFloodKindCount] = {1, 2, 1, 0, 0};
   // Longer than any scrape interval, so that Prometheus sees every pulse.
   static constexpr int64_t kRetentionMs = 300'000;
 

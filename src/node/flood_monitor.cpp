@@ -74,6 +74,17 @@ nlohmann::json FloodMonitor::count_service_handshakes() const {
   return counts;
 }
 
+nlohmann::json FloodMonitor::read_kind_counts() {
+  read_sources();
+  nlohmann::json counts;
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind) {
+    uint64_t count = 0;
+    for (const auto& [name, kinds] : detector_.get_series()) count += kinds[kind] ? kinds[kind]->count : 0;
+    counts[kTrafficKindNames[kind]] = count;
+  }
+  return counts;
+}
+
 std::string FloodMonitor::format_prometheus() {
   read_sources();
   std::string counts =

@@ -25,6 +25,8 @@ class FloodMonitor {
   ExcessRates get_excess_rates() const { return detector_.get_excess_rates(); }
   nlohmann::json count_address_packets() const;
   nlohmann::json count_service_handshakes() const;
+  // The current totals over all services, by the name of the kind.
+  nlohmann::json read_kind_counts();
   std::string format_prometheus();
 
  private:

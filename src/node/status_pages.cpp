@@ -140,6 +140,7 @@ HttpResponse StatusPages::serve_status(const HttpRequest& request) {
   const KeyringSnapshot keyring = keyring_watcher_.get_snapshot();
   update_probe_log(keyring);
   nlohmann::json status = build_status(keyring.report);
+  status["traffic"] = flood_monitor_.read_kind_counts();
   if (probe_reporter_) status["probes"] = probe_reporter_->read_report(parse_index(probe_index.value_or("")));
   HttpResponse response{MHD_HTTP_OK, format_json_line(status), "application/json"};
   if (nonce && !keyring.status_keys.empty()) {

@@ -31,6 +31,7 @@ struct AutoInsertedFleet : FleetModel {
   void run_for(int64_t duration_ms, uint64_t syn_rate = 0) {
     forged_syn_rate = syn_rate;
     for (const int64_t end_ms = time_ms + duration_ms; time_ms < end_ms;) {
+      count_other_packets();
       const std::vector<NodeStatus> statuses = poll_nodes();
       for (Watcher& watcher : watchers) run_watcher(watcher, statuses);
     }
@@ -56,6 +57,7 @@ struct AutoInsertedFleet : FleetModel {
   FlowVerdicts flows{.safe_names = {"filter0"}};
   WatchDecisions decisions;
   size_t change_count = 0;
+  std::function<void()> count_other_packets = [] {};  // before each poll
 };
 
 TEST(AutoInsertion, DecidesByThePhaseTheRouteAndBothChecks) {
@@ -109,8 +111,10 @@ TEST(AutoInsertion, InsertsOnlyWhatIsNeededAndSafe) {
     };
   };
   const auto name_flood = [](TrafficKind kind) {
-    return
-        [=](FleetModel& fleet) { fleet.nodes[1].status.floods = {{kind, "192.0.2.1:443", 9000, 9000, 1}}; };
+    return [=](FleetModel& fleet) {
+      fleet.nodes[0].status.can_screen = true;
+      fleet.nodes[1].status.floods = {{kind, "192.0.2.1:443", 9000, 9000, 1}};
+    };
   };
   const Row rows[] = {
       {"background scanning", [](auto&) {}, 1500, false},
@@ -142,6 +146,44 @@ TEST(AutoInsertion, InsertsOnlyWhatIsNeededAndSafe) {
     fleet.run_for(2000, row.syn_rate);
     EXPECT_EQ(fleet.change_count, row.is_insertion_expected ? 1U : 0U) << row.description;
   }
+}
+
+TEST(AutoInsertion, InsertsWithinTwoPollsForEachKindThatTheFilterReduces) {
+  struct Row {
+    TrafficKind kind;
+    bool NodeStatus::* requirement;
+  };
+  const Row rows[] = {{TrafficKind::kSyn, nullptr},
+                      {TrafficKind::kSynAck, nullptr},
+                      {TrafficKind::kAck, &NodeStatus::can_screen},
+                      {TrafficKind::kRst, &NodeStatus::can_screen},
+                      {TrafficKind::kOtherPort, &NodeStatus::limits_other_ports}};
+  for (const Row& row : rows) {
+    for (const bool meets_requirement : {true, false}) {
+      SCOPED_TRACE(kTrafficKindNames[static_cast<size_t>(row.kind)]);
+      AutoInsertedFleet fleet;
+      if (row.requirement != nullptr) fleet.nodes[0].status.*row.requirement = meets_requirement;
+      fleet.count_other_packets = [&] {  // 3,200 per second, so no server names a flood
+        for (ModelNode& server : std::span(fleet.nodes).subspan(1))
+          server.status.counts.kinds[static_cast<size_t>(row.kind)] += 200;
+      };
+      fleet.run_for(500);
+      EXPECT_EQ(fleet.is_inserted(), meets_requirement || row.requirement == nullptr);
+      fleet.run_for(2 * kQuietMs);
+      EXPECT_EQ(fleet.is_inserted(), meets_requirement || row.requirement == nullptr);
+    }
+  }
+}
+
+TEST(AutoInsertion, KeepsAFilterThatDropsAFloodWhichNoNodeNames) {
+  AutoInsertedFleet fleet;
+  fleet.run_for(500, kForgedSynRate);
+  fleet.count_other_packets = [&] { fleet.nodes[0].status.counts.drops += 300; };
+  fleet.run_for(5 * kQuietMs);
+  EXPECT_TRUE(fleet.is_inserted());
+  fleet.count_other_packets = [&] { fleet.nodes[0].status.counts.drops += 100; };
+  fleet.run_for(kQuietMs + 500);
+  EXPECT_FALSE(fleet.is_inserted());
 }
 
 TEST(AutoInsertion, RemovesAtMostOnceUnderPulses) {

@@ -89,6 +89,8 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
     for (const nlohmann::json& peer : json.at("directory").at("peers"))
       status.current_peer_count += peer.at("state") == "current" ? 1 : 0;
   }
+  if (const auto screening = json.find("screening"); screening != json.end() && screening->is_object())
+    status.can_screen = screening->at("state") == "ready" || screening->at("state") == "screening";
   status.is_tunnel = status.is_filter && !json.contains("max_mss");
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   if (const auto directory = json.find("directory"); directory != json.end() && directory->is_object()) {
@@ -112,6 +114,9 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});
   status.counts = parse_counts(json.at("counters"));
+  const nlohmann::json traffic = json.value("traffic", nlohmann::json::object());
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind)
+    status.counts.kinds[kind] = traffic.value(kTrafficKindNames[kind], uint64_t{0});
   status.report.keyring = keyring;
 } catch (const std::exception&) {
   throw std::runtime_error("the response is not a syntick status; check the admin address");

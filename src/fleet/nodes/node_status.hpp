@@ -1,6 +1,7 @@
 // The parts of a node's /status that the operator's commands use.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "fleet/nodes/inventory.hpp"
@@ -19,19 +20,23 @@ struct Traffic {
   Value drops{};               // shed or malformed
   Value service_packets{};     // all but those for other addresses and ports, such as the router's probes
   Value queue_overflows{};     // packets that a filter lost before it saw them
+  std::array<Value, kFloodKindCount> kinds{};  // by TrafficKind; 0.3.0 does not report them
 };
 
 // Applies `combine` to each pair of like fields.
 template <class Result, class Combine>
 Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uint64_t>& right,
                                 Combine combine) {
-  return {combine(left.syns, right.syns),
-          combine(left.shed_syns, right.shed_syns),
-          combine(left.completions, right.completions),
-          combine(left.connections_opened, right.connections_opened),
-          combine(left.drops, right.drops),
-          combine(left.service_packets, right.service_packets),
-          combine(left.queue_overflows, right.queue_overflows)};
+  Traffic<Result> result{combine(left.syns, right.syns),
+                         combine(left.shed_syns, right.shed_syns),
+                         combine(left.completions, right.completions),
+                         combine(left.connections_opened, right.connections_opened),
+                         combine(left.drops, right.drops),
+                         combine(left.service_packets, right.service_packets),
+                         combine(left.queue_overflows, right.queue_overflows)};
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind)
+    result.kinds[kind] = combine(left.kinds[kind], right.kinds[kind]);
+  return result;
 }
 
 struct NodeStatus {
@@ -45,6 +50,8 @@ struct NodeStatus {
   bool is_on_standby = false;     // a filter that passes SYNs at present
   size_t current_peer_count = 0;  // the other servers whose sessions a server knows, and would forward
   bool is_tunnel = false;         // a filter whose packets reach the router in UDP datagrams
+  bool can_screen = false;        // a filter that would drop a flood of forged ACKs or RSTs
+  bool limits_other_ports = false;
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> directory_problems{};  // of a server with `peer`
   std::vector<std::string> services{};            // sorted

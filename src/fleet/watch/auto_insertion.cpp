@@ -11,22 +11,43 @@ namespace syntick {
 namespace {
 
 // Allows for retransmissions, and for the nodes' replies being read at different times.
-constexpr double kMaxSynsPerConnection = 1.5;
+constexpr double kSlackFactor = 1.5;
 // One poll at this rate is enough. A lower one needs two, so that a scanner's burst is no flood.
 constexpr double kCertainFloodRate = 10 * FloodDetector::kStartRate;
 // Floods that follow each other within this many quiet times are pulses of one attack.
 constexpr int64_t kMaxPulseGapFactor = 8;
+constexpr auto kSynIndex = static_cast<uint32_t>(TrafficKind::kSyn);
 
-// The SYNs per second that open no connection. One that crosses a filter and a server counts once.
-double compute_excess_syn_rate(const FleetView& view) {
-  double syn_rates[2]{};  // of the servers, of the filters
+// The packets per second that no connection explains. One that crosses a filter and a server counts once.
+double compute_excess_rate(const FleetView& view, uint32_t kind) {
+  double packet_rates[2]{};  // of the servers, of the filters
   double connection_rate = 0;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     if (!view.traffic.counts[index] || !view.rates[index]) continue;
-    syn_rates[view.statuses[index].node.is_filter ? 1 : 0] += view.rates[index]->syns;
-    connection_rate += view.rates[index]->connections_opened;
+    const Traffic<double>& rates = *view.rates[index];
+    packet_rates[view.statuses[index].node.is_filter ? 1 : 0] +=
+        std::max(rates.kinds[kind], kind == kSynIndex ? rates.syns : 0);
+    connection_rate += rates.connections_opened;
   }
-  return std::ranges::max(syn_rates) - kMaxSynsPerConnection * connection_rate;
+  return std::ranges::max(packet_rates) -
+         kSlackFactor * FloodDetector::kPacketsPerHandshake[kind] * connection_rate;
+}
+
+// Such packets may be of no kind that a node names, or too few of each.
+bool do_filters_drop_flood(const FleetView& view) {
+  double drop_rate = 0;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    if (view.statuses[index].node.is_filter && view.traffic.counts[index] && view.rates[index])
+      drop_rate += view.rates[index]->drops;
+  }
+  return drop_rate >= FloodDetector::kStartRate / 2;
+}
+
+// A filter that passes a flood only adds a bottleneck to it: the servers together drop far more packets than
+// one filter forwards.
+bool can_reduce_flood(const NodeStatus& filter, TrafficKind kind) {
+  if (kind == TrafficKind::kAck || kind == TrafficKind::kRst) return filter.can_screen;
+  return kind != TrafficKind::kOtherPort || filter.limits_other_ports;
 }
 
 bool do_most_servers_time_out(const FleetView& view) {
@@ -43,23 +64,38 @@ bool do_most_servers_time_out(const FleetView& view) {
 PathAction decide_path_action(const PathFacts& facts) {
   if (!facts.keeps_flows) return PathAction::kNone;
   const bool is_available = facts.state == RouteState::kEjected || facts.state == RouteState::kAbsent;
-  if (facts.phase == FloodPhase::kFlood && is_available && facts.is_fit) return PathAction::kInsert;
+  if (facts.phase == FloodPhase::kFlood && is_available && facts.is_fit && facts.reduces_flood)
+    return PathAction::kInsert;
   return facts.phase == FloodPhase::kQuiet && facts.state == RouteState::kInPath ? PathAction::kRemove
                                                                                  : PathAction::kNone;
 }
 
-// Returns the evidence, or an empty string.
-std::string FloodTimer::find_flood(const FleetView& view, bool has_named_flood) {
-  const double rate = compute_excess_syn_rate(view);
-  const double previous_rate = std::exchange(excess_rate_, rate);
-  if (rate >= kCertainFloodRate || std::min(rate, previous_rate) >= FloodDetector::kStartRate)
-    return fmt::format("{:.0f} SYNs/s open no connection", rate);
-  if (has_named_flood) return "the nodes report a flood";
-  // The heaviest floods leave the servers no time to report them.
-  return do_most_servers_time_out(view) ? "most servers have stopped replying" : "";
+void FloodTimer::find_floods(const FleetView& view, std::span<const Flood> named_floods) {
+  constexpr const char* kPacketNames[kFloodKindCount] = {"SYNs", "ACKs", "RSTs", "SYN-ACKs",
+                                                         "SYNs to other ports"};
+  evidence_ = {};
+  // The heaviest floods leave the servers no time to report them, and any filter may help against those.
+  if (do_most_servers_time_out(view)) evidence_[kSynIndex] = "most servers have stopped replying";
+  for (const Flood& flood : named_floods)
+    evidence_[static_cast<size_t>(flood.kind)] = "the nodes report: " + describe_flood(flood);
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind) {
+    const double rate = compute_excess_rate(view, kind);
+    const double previous_rate = std::exchange(excess_rates_[kind], rate);
+    if (rate >= kCertainFloodRate || std::min(rate, previous_rate) >= FloodDetector::kStartRate)
+      evidence_[kind] = fmt::format("{:.0f} {} per second belong to no connection", rate, kPacketNames[kind]);
+  }
 }
 
-FloodPhase FloodTimer::update(const FleetView& view, const RouteStates& routes, bool has_named_flood) {
+std::string FloodTimer::find_insertion_reason(const NodeStatus& filter) const {
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind) {
+    if (!evidence_[kind].empty() && can_reduce_flood(filter, static_cast<TrafficKind>(kind)))
+      return evidence_[kind];
+  }
+  return "";
+}
+
+FloodPhase FloodTimer::update(const FleetView& view, const RouteStates& routes,
+                              std::span<const Flood> named_floods) {
   const int64_t now_ms = view.monotonic_ms;
   if (hold_start_ms_ == kNeverMs || is_cut_off(view.statuses)) hold_start_ms_ = now_ms;
   // A filter that has just entered the path has a reason to be there, and a silent one may be absorbing a
@@ -71,9 +107,9 @@ FloodPhase FloodTimer::update(const FleetView& view, const RouteStates& routes, 
       hold_start_ms_ = now_ms;
   }
   routes_ = routes;
-  std::string reason = find_flood(view, has_named_flood);
-  if (reason.empty()) return now_ms - hold_start_ms_ >= quiet_ms_ ? FloodPhase::kQuiet : FloodPhase::kHold;
-  flood_reason_ = std::move(reason);
+  find_floods(view, named_floods);
+  if (std::ranges::all_of(evidence_, &std::string::empty) && !do_filters_drop_flood(view))
+    return now_ms - hold_start_ms_ >= quiet_ms_ ? FloodPhase::kQuiet : FloodPhase::kHold;
   hold_start_ms_ = now_ms;
   const int64_t gap_ms = now_ms - std::exchange(flood_ms_, now_ms);
   quiet_ms_ = gap_ms > kMaxPulseGapFactor * min_quiet_ms_ ? min_quiet_ms_ : std::max(quiet_ms_, 2 * gap_ms);

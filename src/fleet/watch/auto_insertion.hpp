@@ -2,6 +2,9 @@
 // reasons.
 #pragma once
 
+#include <array>
+#include <span>
+
 #include "fleet/probes/probe_history.hpp"
 
 namespace syntick {
@@ -17,6 +20,7 @@ struct PathFacts {
   RouteState state;
   bool is_fit;       // it passes the checks of a restoration
   bool keeps_flows;  // a change of its route ends no session
+  bool reduces_flood = true;
 };
 
 enum class PathAction : uint8_t { kNone, kInsert, kRemove };
@@ -28,23 +32,24 @@ class FloodTimer {
   explicit FloodTimer(int64_t min_quiet_ms) : min_quiet_ms_(min_quiet_ms), quiet_ms_(min_quiet_ms) {}
 
   // Call after each poll. The nodes name a flood only after 1.5 s, so this also judges the latest counts.
-  FloodPhase update(const FleetView& view, const RouteStates& routes, bool has_named_flood);
+  FloodPhase update(const FleetView& view, const RouteStates& routes, std::span<const Flood> named_floods);
+  // Why `filter` would reduce the flood of the latest update(), or an empty string if it would not.
+  std::string find_insertion_reason(const NodeStatus& filter) const;
   // Whether another watch may have found the fleet quiet by now.
   bool may_be_quiet(int64_t now_ms) const { return now_ms - flood_ms_ >= min_quiet_ms_ / 2; }
-  // What the latest kFlood was based on, or how long kQuiet takes.
-  const std::string& get_flood_reason() const { return flood_reason_; }
   int64_t get_quiet_ms() const { return quiet_ms_; }
 
  private:
-  std::string find_flood(const FleetView& view, bool has_named_flood);
+  void find_floods(const FleetView& view, std::span<const Flood> named_floods);
 
   int64_t min_quiet_ms_;
   int64_t quiet_ms_;
   int64_t flood_ms_ = kNeverMs;
   int64_t hold_start_ms_ = kNeverMs;
-  double excess_rate_ = 0;  // at the previous poll
-  RouteStates routes_;      // the same
-  std::string flood_reason_;
+  // These are of the latest poll. The arrays are indexed by TrafficKind.
+  RouteStates routes_;
+  std::array<double, kFloodKindCount> excess_rates_{};
+  std::array<std::string, kFloodKindCount> evidence_;  // empty without a flood
 };
 
 }  // namespace syntick

@@ -41,11 +41,8 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
   records_.resize(view.statuses.size());
   WatchDecisions decisions{.flood_events = flood_tracker_.update(view),
                            .is_cut_off = is_cut_off(view.statuses)};
-  // No filter stops a flood to other ports.
-  const bool has_named_flood = std::ranges::any_of(
-      flood_tracker_.list_floods(), [](const Flood& flood) { return flood.kind != TrafficKind::kOtherPort; });
   const FloodPhase phase =
-      flood_timer_ ? flood_timer_->update(view, routes, has_named_flood) : FloodPhase::kHold;
+      flood_timer_ ? flood_timer_->update(view, routes, flood_tracker_.list_floods()) : FloodPhase::kHold;
   const bool are_cookies_refused = do_most_servers_refuse_cookies(view, probes);
   for (size_t index = 0; index < records_.size(); ++index) {
     if (!view.statuses[index].node.is_filter) continue;
@@ -90,15 +87,17 @@ void Watch::decide_path(const FleetView& view, size_t index, FloodPhase phase, c
   const bool is_withdrawn_by_hand =
       record.state == RouteState::kAbsent && !record.has_lost_route &&
       (record.routed_ms != kNeverMs || get_route_state(recorded_routes_, name) == RouteState::kRemoved);
+  const std::string reason = flood_timer_->find_insertion_reason(status);
   const PathFacts facts{
       .phase = phase,
       .state = is_withdrawn_by_hand ? RouteState::kRemoved : record.state,
       .is_fit = status.is_ready && status.report.is_authenticated() && !record.is_in_backoff(now_ms) &&
                 now_ms - record.compatible_ms <= kCompatibilityValidityMs &&
                 now_ms - std::max(record.incompatible_ms, record.refused_ms) >= kRestorationDelayMs,
-      .keeps_flows = flows.safe_names.contains(name)};
+      .keeps_flows = flows.safe_names.contains(name),
+      .reduces_flood = !reason.empty()};
   const PathAction action = decide_path_action(facts);
-  if (action == PathAction::kInsert) decisions.insertions.push_back({name, flood_timer_->get_flood_reason()});
+  if (action == PathAction::kInsert) decisions.insertions.push_back({name, reason});
   if (action == PathAction::kRemove)
     decisions.removals.push_back(
         {name, fmt::format("no flood for {} s", flood_timer_->get_quiet_ms() / 1000)});
