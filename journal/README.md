@@ -77,6 +77,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [Offload, and the veth benchmark](xdp-offload.md)
 - [Every SYN in the XDP program](xdp-every-syn.md)
 - [Overload of the XDP program](xdp-overload.md)
+- [A tunnel filter beyond the rate that it can read](tunnel-early-drop.md)
 - [An overloaded filter stays in the path](overloaded-filter-liveness.md)
 - [The filter on real drivers](real-drivers.md)
 - [A second program for the filter, on DPDK](dpdk-transport.md)

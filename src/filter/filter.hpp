@@ -48,6 +48,9 @@ class Filter {
   // drops it, as get_verdict(outcomes[i]) says. The result is valid until the next call.
   const BatchResult& process_batch(std::span<const PacketView> packets, const LiveKeys& keys);
 
+  // Packets that were dropped before the queue, which are no reason to shed.
+  void count_early_drops(uint64_t count) { counters_.queue_overflows.add(count); }
+
   bool is_backlogged() const { return shed_state_.shedder.is_backlogged(); }
   const FilterCounters& get_counters() const { return counters_; }
 

@@ -34,14 +34,17 @@ void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult
 
 }  // namespace
 
-void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys) {
+uint64_t filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys) {
+  uint64_t packet_count = 0;
   while (const TunnelBatch* batch = port.read_batch()) {
+    packet_count += batch->packets.size();
     const BatchResult& result = filter.process_batch(batch->packets, keys);
     const uint32_t destination = port.find_destination(batch->peer);
     write_passed_packets(port.get_writer(), destination, batch->packets, result);
     write_replies(port.get_writer(), destination, result, static_cast<uint32_t>(batch->packets.size()));
   }
   port.flush_packets();
+  return packet_count;
 }
 
 }  // namespace syntick

@@ -46,6 +46,9 @@ class TunnelReader {
   // The next batch of the last receive_datagrams(), or nullptr.
   const TunnelBatch* read_batch();
 
+  const UdpSocket& get_socket() const { return *socket_; }
+  // Of the last receive_datagrams().
+  uint32_t get_message_count() const { return message_count_; }
   // True if the last receive_datagrams() emptied the socket's queue.
   bool is_drained() const { return message_count_ < requested_count_; }
   // The state of the socket's queue. Call once after each receive_datagrams() that returned true.
