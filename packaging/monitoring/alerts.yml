@@ -111,6 +111,16 @@ groups:
           summary: "{{ $labels.instance }} sheds {{ $value | humanize }} SYN/s, real players among them"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#shedding
 
+      # A flood of completed handshakes is no flood to a node, and a limit that is too low refuses players.
+      - alert: SyntickSourcesRefused
+        expr: |
+          sum by (job, instance) (rate(syntick_packets_total{outcome=~"source_limited|blocked_source"}[2m])) > 100
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} SYN/s of limited or blocked sources"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#other-floods
+
       # A node reports a flood's peak until 5 minutes after its end. The second half covers a node that has
       # restarted since.
       - alert: SyntickFlood

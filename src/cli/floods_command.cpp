@@ -64,6 +64,8 @@ void print_flood_report(const FloodReport& report) {
   fmt::print("  Sources:     {}\n", format_shares(composition.source_prefixes));
   fmt::print("  SYN layouts: {}\n", format_shares(composition.syn_layouts));
   fmt::print("  Filters:     {}\n", describe_flood_filters(report));
+  if (report.denials != Denials<uint64_t>{})
+    fmt::print("  Dropped:     {}\n", describe_denials(report.denials));
   fmt::print("  Players:     {}\n", describe_flood_players(report));
 }
 

@@ -1,5 +1,7 @@
 #include "cli/status_output.hpp"
 
+#include <cmath>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -24,6 +26,7 @@ nlohmann::json build_node_json(const StatusReport& report, size_t index) {
                          {"clock_margin_ms", nullptr},
                          {"rates", nullptr}};
   if (status.node.is_filter) json["route"] = get_name(report.routes.at(status.node.name));
+  if (status.node.is_filter) json["can_screen"] = status.can_screen;
   if (status.has_reply()) {
     json["keyring"] = status.report.keyring;
     json["clock_offset_ms"] = status.report.get_clock_offset_ms();
@@ -34,6 +37,8 @@ nlohmann::json build_node_json(const StatusReport& report, size_t index) {
                      {"completions", rates->completions},
                      {"connections", rates->connections_opened},
                      {"drops", rates->drops}};
+    for (size_t denial = 0; status.node.is_filter && denial < kDenialNames.size(); ++denial)
+      json["rates"][kDenialNames[denial]] = rates->denials[denial];
   }
   return json;
 }
@@ -120,6 +125,17 @@ std::string describe_floods(const FleetView& view) {
                                           view.statuses.size());
 }
 
+// A whole line, or nothing.
+std::string format_denial_line(const FleetView& view) {
+  Denials<uint64_t> totals{};
+  for (const auto& rates : view.rates) {
+    for (size_t index = 0; rates && index < totals.size(); ++index)
+      totals[index] += static_cast<uint64_t>(std::ceil(rates->denials[index]));
+  }
+  return totals == Denials<uint64_t>{} ? ""
+                                       : fmt::format("Dropped: per second, {}.\n", describe_denials(totals));
+}
+
 std::string describe_players(const PlayerAccess& players) {
   const std::string rate = fmt::format("the servers open {:.0f} connections/s", players.connection_rate);
   switch (players.state) {
@@ -178,9 +194,10 @@ nlohmann::json build_status_json(const StatusReport& report) {
 }
 
 std::string format_status(const StatusReport& report) {
-  return fmt::format("{}\nFilters: {}.\nFlood:   {}.\nPlayers: {}.\n{}", format_table(report.view),
+  return fmt::format("{}\nFilters: {}.\nFlood:   {}.\n{}Players: {}.\n{}", format_table(report.view),
                      describe_filters(report.routes), describe_floods(report.view),
-                     describe_players(report.players), format_verdict(report));
+                     format_denial_line(report.view), describe_players(report.players),
+                     format_verdict(report));
 }
 
 }  // namespace syntick

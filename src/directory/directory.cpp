@@ -283,6 +283,7 @@ nlohmann::json Directory::describe_directory() const {
   std::vector<std::string> problems = list_problems();
   problems.resize(std::min(problems.size(), kMaxProblemCount));
   return {{"is_complete", report_.is_complete},
+          {"endpoint", routes_ && routes_->own_endpoint ? format_endpoint(*routes_->own_endpoint) : ""},
           {"moved_sessions", moved_session_count_},
           {"subscribers", report_.subscriber_count},
           {"relayed_feeds",

@@ -95,6 +95,9 @@ void LimitPolicy::start_limits(Node& node) {
   node.set_file_reload_handler([this, &node] { publish_limits(prepare_limits(node)); });
   node.add_periodic_task(
       [this] { std::erase_if(replaced_tables_, [](const auto& table) { return table.use_count() <= 1; }); });
+  node.get_metrics().add_gauge("max_other_port_rate",
+                               "The limit on packets per second for other ports, or 0.",
+                               [this] { return static_cast<double>(limits_.other_port_settings.rate); });
   node.get_metrics().add_gauge("blocked_prefixes", "Prefixes in the loaded file of blocked sources.", [this] {
     return limits_.blocked_sources ? static_cast<double>(limits_.blocked_sources->get_prefix_count()) : 0;
   });

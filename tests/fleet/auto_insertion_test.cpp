@@ -23,6 +23,7 @@ struct AutoInsertedFleet : FleetModel {
   };
 
   explicit AutoInsertedFleet(size_t watch_count = 1) : watchers(watch_count) {
+    nodes[0].status.followed_servers.resize(nodes.size() - 1);
     set_routes(RouteState::kEjected);
     for (Watcher& watcher : watchers) watcher.watch.set_auto_insertion(kQuietMs);
     run_for(1000);

@@ -129,6 +129,19 @@ TEST(ReportBuilder, DatesAFloodByItsSynsIfItIsNamedLater) {
   EXPECT_EQ(fleet.builder.get_report()->start_unix_time_ms, start_ms);
 }
 
+TEST(ReportBuilder, SumsWhatTheFiltersDroppedAndReadsAReportWithoutIt) {
+  PolledReportBuilder fleet;
+  const Flood flood{TrafficKind::kAck, "192.0.2.1:443", 4000, 4000, fleet.time_ms};
+  for (int count = 0; count < 3; ++count)
+    fleet.builder.update({fleet.time_ms += 250, {}, true, {1000, 0, 2, 0}}, {&flood, 1});
+  nlohmann::json json = *fleet.builder.get_report();
+  EXPECT_EQ(json["dropped"]["screened"], 3000);
+  EXPECT_EQ(describe_denials(json.get<FloodReport>().denials),
+            "3000 screened segments; 6 SYNs of blocked sources");
+  json.erase("dropped");
+  EXPECT_EQ(describe_denials(json.get<FloodReport>().denials), "none");
+}
+
 TEST(ReportFile, KeepsTheLatestReportsOnceEachAndSkipsDamage) {
   const std::string path = testing::TempDir() + "floods-" + std::to_string(getpid());
   EXPECT_TRUE(read_reports(path).empty());

@@ -1,5 +1,7 @@
 #include "fleet/status/health.hpp"
 
+#include <functional>
+
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
@@ -34,6 +36,38 @@ TEST(FleetHealth, HalfDeliveredStepPutsNoPlayerAtRisk) {
     EXPECT_TRUE(health.get_problems(Severity::kPromiseAtRisk).empty());
     EXPECT_EQ(health.findings.size(), 2U);
   }
+}
+
+TEST(FleetHealth, AFilterThatCanScreenMustReadEveryServersFeed) {
+  const auto find_problem = [](const std::function<void(std::vector<NodeStatus>&)>& change) {
+    const Keyring master = make_keyring();
+    std::vector<NodeStatus> statuses = make_statuses(master, {master});
+    statuses[0].can_screen = true;
+    for (NodeStatus& server : std::span(statuses).subspan(1)) {
+      server.feed_endpoint = "198.18.1." + server.node.name + ":9768";
+      statuses[0].followed_servers.push_back(*server.feed_endpoint);
+    }
+    change(statuses);
+    const FleetHealth health = assess_fleet(master, statuses);
+    const std::vector<NodeProblem> problems = health.get_problems(Severity::kPlayersAtRisk);
+    EXPECT_EQ(health.filter_verdicts[0].compatibility == Compatibility::kIncompatible, !problems.empty());
+    return problems.empty() ? "" : problems.front().name + " " + problems.front().reason;
+  };
+  EXPECT_EQ(find_problem([](auto&) {}), "");
+  EXPECT_EQ(find_problem([](auto& statuses) { statuses[0].followed_servers.pop_back(); }),
+            "0 would drop the sessions of 4 in an ACK flood; add 198.18.1.4:9768 to the filter's `peer`");
+  EXPECT_THAT(find_problem([](auto& statuses) { statuses[2].feed_endpoint.reset(); }),
+              HasSubstr("sessions of 2 in an ACK flood; set `peer` on that server"));
+  EXPECT_THAT(find_problem([](auto& statuses) {
+                statuses[0].followed_servers.pop_back();
+                statuses[4].feed_endpoint = "";
+              }),
+              HasSubstr("lists 3 of the 4 servers"));
+  EXPECT_EQ(find_problem([](auto& statuses) {
+              statuses[0].followed_servers.clear();
+              statuses[0].can_screen = false;
+            }),
+            "");
 }
 
 TEST(FleetHealth, MissedRetirementIsARiskFromTheExpiryOn) {

@@ -1,5 +1,6 @@
 """A DPDK filter between real clients and servers, with BGP and BFD through its TAP device."""
 
+import json
 import signal
 
 import pytest
@@ -82,3 +83,56 @@ def test_insertion_a_pause_a_kill_and_removal_cost_no_session(tier):
     tier.run_text("insert")
     with tier.start_watch() as watch, tier.drop_packets(FILTER_SYN_ACKS):
         assert watch.wait_for_event("ejected")["node"] == node.name
+
+
+def start_screening_filter(tier, peers):
+    node = tier.fleet.filter
+    command = replace_xdp_filter(tier)
+    node.write_config(peer=peers, directory_size_mib=2, screening_rate=100, max_source_connection_rate=0.001)
+    node.daemon = node.start_process("syntick-dpdk", *command)
+    node.wait_until_ready()
+
+
+def wait_for_directory(node):
+    wait_until(lambda: node.fetch_status()["screening"]["state"] == "ready", "the filter's directory")
+
+
+def test_insert_refuses_a_filter_that_would_screen_a_servers_sessions(tier):
+    first, second = tier.fleet.servers
+    addresses = [first.host.addresses[0], second.host.addresses[0]]
+    start_screening_filter(tier, addresses[:1])
+    assert "filter1: its directory is incomplete" in tier.run_text("status", expected_code=None)
+    for server, advice in ((first, "set `peer` on that server"), (second, f"add {addresses[1]}:9768 to")):
+        server.write_config(peer=[server.host.addresses[0]])
+        tier.launcher.stop_process(server.daemon)
+        server.start_daemon()
+
+        def is_refused():
+            problems = tier.run_json("insert", "--dry-run", expected_code=None)["problems"]
+            return f"would drop the sessions of server2 in an ACK flood; {advice}" in str(problems)
+
+        wait_until(is_refused, advice)
+
+
+def test_watch_inserts_for_an_ack_flood_and_its_probes_evade_screening_and_limits(tmp_path, tmp_path_factory):
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), has_peers=True)
+        start_screening_filter(tier, [server.host.addresses[0] for server in tier.fleet.servers])
+        wait_for_directory(tier.fleet.filter)
+        tier.router.wait_for_sessions(len(tier.fleet.nodes))
+        tier.set_inventory_keys(auto_insert=True)
+
+        def is_verified_while_screening():
+            status = tier.run_json("status", expected_code=None)
+            return status["healthy"] and status["verified"] and status["nodes"][0]["rates"]["screened"] > 0
+
+        def count_reported_drops():
+            return sum(json.loads(line)["dropped"]["screened"]
+                       for line in tier.run_text("floods", "--json").splitlines())
+
+        with tier.start_watch() as watch, tier.run_flood("ack", 6000):
+            assert "ACK" in watch.wait_for_event("inserted")["reason"]
+            wait_until(is_verified_while_screening, "a verified fleet behind a screening filter")
+            wait_until(count_reported_drops, "screened segments in the report")
+            assert "screened segments" in tier.run_text("floods")
+            assert watch.get_events("ejected", "removed") == []

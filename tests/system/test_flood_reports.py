@@ -11,7 +11,7 @@ from scapy.utils import rdpcap
 from support.background import repeat_in_background
 from support.fleet import Fleet, parse_events
 from support.lab_programs import SynFlood
-from support.processes import SYNTICK, NodeLauncher, run_syntick
+from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
 from support.watch import WatchProcess
@@ -74,6 +74,8 @@ def test_a_capture_has_the_headers_of_a_request_but_not_its_payload(fleet, conne
     assert b"pass" not in path.read_bytes() and path.stat().st_mode & 0o077 == 0
     assert [(packet[TCP].ack, packet.wirelen) for packet in rdpcap(str(path))] == [
         (request[TCP].ack, len(request))] * 5
+    fields = run_command("tshark", "-n", "-r", path, "-T", "fields", "-e", "tcp.ack_raw").stdout
+    assert fields.split() == [str(request[TCP].ack)] * 5
     output = run_syntick("explain", path, "--service", service, "--keyring", fleet.master_path, "--json")
     assert parse_events(output.stdout)[0]["cookie"]["status"] == "valid"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "responder/outcome.hpp"
@@ -34,6 +35,8 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
     if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
   }
+  for (size_t index = 0; index < kDenialNames.size(); ++index)
+    counts.denials[index] = packets.value(kDenialNames[index], uint64_t{0});
   // A kernel server counts here what its BPF program leaves to Linux.
   const nlohmann::json steering = counters.value("steering", nlohmann::json::object());
   for (const char* name : {"linux_handshake", "syn_accept_queue_full"})
@@ -56,6 +59,22 @@ std::vector<Flood> parse_floods(const nlohmann::json& array) {
     if (std::optional<Flood> flood = parse_flood(element)) floods.push_back(std::move(*flood));
   }
   return floods;
+}
+
+void parse_screening(const nlohmann::json& screening, const nlohmann::json& peers, NodeStatus& status) {
+  const std::string state = screening.at("state");
+  status.can_screen = state == "ready" || state == "screening";
+  peers.get_to(status.followed_servers);
+  for (const std::string endpoint : screening.at("unlisted_servers")) {
+    status.followed_servers.push_back(endpoint);
+    status.directory_problems.push_back(
+        fmt::format("its `peer` lacks {}, which the servers list; add it", endpoint));
+  }
+  std::ranges::sort(status.followed_servers);
+  if (state != "incomplete") return;
+  const std::vector<std::string> problems = screening.at("problems");
+  status.directory_problems.push_back("its directory is incomplete, so it would pass forged ACKs and RSTs" +
+                                      (problems.empty() ? "" : ": " + problems.front()));
 }
 
 Traffic<uint64_t> subtract_probes(const Traffic<uint64_t>& counts, const NodeStatus& status) {
@@ -85,19 +104,21 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.is_ready = json.at("ready");
   status.is_draining = json.value("draining", false);
   status.is_on_standby = json.value("on_standby", false);
-  if (json.contains("directory") && !json.at("directory").is_null()) {
-    for (const nlohmann::json& peer : json.at("directory").at("peers"))
-      status.current_peer_count += peer.at("state") == "current" ? 1 : 0;
-  }
   if (const auto screening = json.find("screening"); screening != json.end() && screening->is_object())
-    status.can_screen = screening->at("state") == "ready" || screening->at("state") == "screening";
+    parse_screening(*screening, json.at("peer"), status);
   status.is_tunnel = status.is_filter && !json.contains("max_mss");
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   if (const auto directory = json.find("directory"); directory != json.end() && directory->is_object()) {
+    for (const nlohmann::json& peer : directory->at("peers"))
+      status.current_peer_count += peer.at("state") == "current" ? 1 : 0;
     for (const char* name : {"problems", "notes"}) {
       for (const nlohmann::json& text : directory->at(name)) status.directory_problems.push_back(text);
     }
+    status.feed_endpoint = directory->value("endpoint", "");
+  } else {
+    status.feed_endpoint.reset();
   }
+  status.is_simulated = !status.is_filter && !json.contains("kernel");
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);
   status.uptime_ms = std::llround(json.value("uptime_seconds", 0.0) * 1000);
@@ -114,6 +135,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});
   status.counts = parse_counts(json.at("counters"));
+  status.limits_other_ports = json.at("counters").value("max_other_port_rate", 0.0) > 0;
   const nlohmann::json traffic = json.value("traffic", nlohmann::json::object());
   for (uint32_t kind = 0; kind < kFloodKindCount; ++kind)
     status.counts.kinds[kind] = traffic.value(kTrafficKindNames[kind], uint64_t{0});

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "fleet/nodes/denials.hpp"
 #include "fleet/nodes/inventory.hpp"
 #include "fleet/nodes/node_report.hpp"
 #include "node/flood.hpp"
@@ -21,6 +22,7 @@ struct Traffic {
   Value service_packets{};     // all but those for other addresses and ports, such as the router's probes
   Value queue_overflows{};     // packets that a filter lost before it saw them
   std::array<Value, kFloodKindCount> kinds{};  // by TrafficKind; 0.3.0 does not report them
+  Denials<Value> denials{};                    // part of `drops`
 };
 
 // Applies `combine` to each pair of like fields.
@@ -36,6 +38,8 @@ Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uin
                          combine(left.queue_overflows, right.queue_overflows)};
   for (uint32_t kind = 0; kind < kFloodKindCount; ++kind)
     result.kinds[kind] = combine(left.kinds[kind], right.kinds[kind]);
+  for (size_t index = 0; index < kDenialNames.size(); ++index)
+    result.denials[index] = combine(left.denials[index], right.denials[index]);
   return result;
 }
 
@@ -53,8 +57,12 @@ struct NodeStatus {
   bool can_screen = false;        // a filter that would drop a flood of forged ACKs or RSTs
   bool limits_other_ports = false;
   std::vector<std::string> readiness_problems{};
-  std::vector<std::string> directory_problems{};  // of a server with `peer`
-  std::vector<std::string> services{};            // sorted
+  std::vector<std::string> directory_problems{};  // of a node with `peer`
+  std::vector<std::string> followed_servers{};    // whose feeds a filter reads; sorted
+  // As `peer` lists a server. Empty if its own list omits it, and absent if it has no feed.
+  std::optional<std::string> feed_endpoint{""};
+  bool is_simulated = false;            // a server of the lab
+  std::vector<std::string> services{};  // sorted
   int64_t uptime_ms = 0;
   int64_t cookie_revision = 1;
   std::optional<int64_t> max_mss{};  // the largest keyring MSS that its interface carries

@@ -47,6 +47,8 @@ void to_json(nlohmann::json& json, const FloodReport& report) {
           {"kinds", report.components},
           {"samples", report.composition},
           {"players", report.players}};
+  for (size_t index = 0; index < kDenialNames.size(); ++index)
+    json["dropped"][kDenialNames[index]] = report.denials[index];
   json["players"]["connection_rate"] = format_optional(report.players.get_connection_rate());
   json["players"]["earlier_connection_rate"] = format_optional(report.earlier_connection_rate);
   json["players"]["min_connection_rate"] = format_optional(report.min_connection_rate);
@@ -61,6 +63,9 @@ void from_json(const nlohmann::json& json, FloodReport& report) {
   json.at("kinds").get_to(report.components);
   json.at("samples").get_to(report.composition);
   json.at("players").get_to(report.players);
+  const nlohmann::json dropped = json.value("dropped", nlohmann::json::object());
+  for (size_t index = 0; index < kDenialNames.size(); ++index)
+    report.denials[index] = dropped.value(kDenialNames[index], uint64_t{0});
   parse_optional(json.at("players").at("earlier_connection_rate"), report.earlier_connection_rate);
   parse_optional(json.at("players").at("min_connection_rate"), report.min_connection_rate);
 }

@@ -9,6 +9,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "fleet/nodes/denials.hpp"
+
 namespace syntick {
 
 // Floods that overlap, or follow each other within this time, share a report.
@@ -55,6 +57,7 @@ struct FloodReport {
   std::vector<FloodComponent> components{};
   FloodComposition composition{};
   PlayerCounts players{};
+  Denials<uint64_t> denials{};
   std::optional<double> earlier_connection_rate{};
   std::optional<double> min_connection_rate{};  // of a second
 

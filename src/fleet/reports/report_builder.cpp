@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxRecentPollCount = 240;  // a minute
 constexpr size_t kMaxComponentCount = 32;
 
+void add_denials(Denials<uint64_t>& totals, const Denials<uint64_t>& counts) {
+  std::ranges::transform(totals, counts, totals.begin(), std::plus());
+}
+
 }  // namespace
 
 PollRecord make_poll_record(const FleetView& view, const RouteStates& routes, int64_t unix_time_ms) {
@@ -24,6 +28,7 @@ PollRecord make_poll_record(const FleetView& view, const RouteStates& routes, in
     poll.is_filtered |= view.is_in_path(index, routes);
     syn_counts[status.node.is_filter ? 1 : 0] += view.traffic.get_counts(index).syns;
     poll.counts.shed_syn_count += view.traffic.get_counts(index).shed_syns;
+    add_denials(poll.denials, view.traffic.get_counts(index).denials);
     if (status.node.is_filter || status.is_withdrawn()) continue;
     ++server_count;
     reporting_count += view.traffic.counts[index] ? 1 : 0;
@@ -113,6 +118,7 @@ void ReportBuilder::add_poll(const PollRecord& poll) {
   }
   report.end_unix_time_ms = poll.unix_time_ms;
   report.players.add_counts(poll.counts);
+  add_denials(report.denials, poll.denials);
   second_.add_counts(poll.counts);
   if (second_.observed_ms < 1000) return;
   const double rate = std::exchange(second_, {}).get_connection_rate().value_or(0);

@@ -12,6 +12,7 @@ struct PollRecord {
   int64_t unix_time_ms;
   PlayerCounts counts;  // since the previous poll
   bool is_filtered;
+  Denials<uint64_t> denials{};  // since the previous poll
 };
 
 // Leaves out the probes.

@@ -54,6 +54,25 @@ std::optional<std::string> find_refusal(const NodeStatus& filter, const NodeStat
   return find_revision_conflict(filter, server);
 }
 
+// While it screens, a filter drops the sessions of a server whose feed it does not read.
+std::optional<std::string> find_unread_feed(const NodeStatus& filter, std::span<const NodeStatus> statuses) {
+  if (!filter.can_screen) return std::nullopt;
+  size_t server_count = 0;
+  for (const NodeStatus& server : statuses) {
+    if (server.node.is_filter || server.is_simulated || !server.report.is_authenticated()) continue;
+    ++server_count;
+    const std::optional<std::string>& endpoint = server.feed_endpoint;
+    if (endpoint && (endpoint->empty() || std::ranges::binary_search(filter.followed_servers, *endpoint)))
+      continue;
+    return fmt::format("would drop the sessions of {} in an ACK flood; {}", server.node.name,
+                       endpoint ? fmt::format("add {} to the filter's `peer`", *endpoint)
+                                : "set `peer` on that server, or remove it from the filter");
+  }
+  if (filter.followed_servers.size() >= server_count) return std::nullopt;
+  return fmt::format("would drop sessions in an ACK flood; its `peer` lists {} of the {} servers",
+                     filter.followed_servers.size(), server_count);
+}
+
 template <class Predicate>
 bool holds_for_half_of_servers(std::span<const NodeStatus> statuses, Predicate predicate) {
   size_t server_count = 0;
@@ -137,6 +156,7 @@ FilterVerdict assess_filter(const Keyring& master, const NodeStatus& filter,
     return {Compatibility::kIncompatible,
             fmt::format("is not ready: {}", fmt::join(filter.readiness_problems, "; "))};
   }
+  if (auto problem = find_unread_feed(filter, statuses)) return {Compatibility::kIncompatible, *problem};
 
   double server_count = 0;
   double refusal_count = 0;
