@@ -90,7 +90,8 @@ def check_dpdk_unit(testbed, system, keyring_path):
     system.run_command("sh", "-c", f"cp {examples}/syntick0.* /etc/systemd/network")
     system.run_command("systemctl", "start", "systemd-networkd")
     configuration = system.run_command(
-        "sed", f"s/0000:01:00.0/{address}/; s/^workers = 4/workers = 2/; s/2-5/0-1/; /^admin\\|^standby\\|^peer/d",
+        "sed", f"s/0000:01:00.0/{address}/; s/^workers = 4/workers = 2/; s/2-5/0-1/;"
+        "/^admin\\|^standby\\|^peer/d",
         f"{examples}/filter.toml")
     system.install_file("/etc/syntick/filter.toml", configuration)
     system.install_file("/run/syntick/keyring.toml", keyring_path.read_text())

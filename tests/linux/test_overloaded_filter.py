@@ -173,7 +173,7 @@ def test_healthy_filter_outlasts_a_stall_of_its_bird(bed):
 
 
 def test_filter_leaves_only_once_when_the_router_restarts_its_bgp_session(bed):
-    """The router does so after each BFD timeout. The filter would reject a BFD session that replaced its own."""
+    """The router does so after each BFD timeout. The filter would reject a new BFD session."""
     def count_bgp_starts():
         return bed.launcher.get_log_path("router-bird").read_text().count(": BGP session established")
 
