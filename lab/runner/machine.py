@@ -16,6 +16,7 @@ from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
 from runner.pinning import (
     CorePinner,
+    demote_server_daemons,
     move_spare_filter,
     pin_filter_threads,
     pin_queues,
@@ -116,6 +117,8 @@ class MachineRun:
         self._end_stage("opening the sessions")
         pinner.assign_cores(supervisor.processes)
         separate_hosts(fleet.linux_nodes, supervisor.processes, dpdk_cpus)
+        if dpdk_cpus.filter and fleet.linux_nodes:
+            demote_server_daemons(supervisor.processes)
         spares = {node.index: node for node in fleet.list_spare_filters()}
 
         def move_spare(filter_index: int, is_in_path: bool) -> None:

@@ -85,6 +85,14 @@ def move_spare_filter(process: Process, cpus: DpdkCpus, is_in_path: bool) -> Non
             os.sched_setaffinity(thread_id, [cpu] if is_in_path else os.sched_getaffinity(0))
 
 
+def demote_server_daemons(processes: list[Process]) -> None:
+    """A real server's daemon finds an idle core. Here all wake together, and every packet would wait."""
+    for process in (item for item in processes if item.role == "server"):
+        for thread_id in _list_threads(process):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+
+
 def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkCpus) -> None:
     """Keeps the hosts off the CPUs of the threads that every packet of the players crosses.
 

@@ -63,10 +63,13 @@ def measure_server_core_increase(results: Results) -> float | None:
 
 
 def count_established_sockets(results: Results) -> int:
-    """The sum over the Linux servers of the fewest that each had during the run."""
+    """The sum over the Linux servers of the fewest that each had during the run, without the feeds."""
     samples = results.get_node_samples("server")
     groups = group_by_process(item for item in samples if 0 <= item.time_s <= results.scenario.duration_s)
-    return sum(min(sample.established_count for sample in group) for group in groups)
+    fleet = results.scenario.fleet
+    subscriber_count = 0 if results.scenario.is_in_kernel("filter") else fleet.filters
+    feed_count = results.scenario.has_peers() * fleet.servers * (2 * (fleet.servers - 1) + subscriber_count)
+    return max(0, sum(min(sample.established_count for sample in group) for group in groups) - feed_count)
 
 
 def measure_transport(results: Results) -> Transport:
