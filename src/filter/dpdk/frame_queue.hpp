@@ -7,6 +7,7 @@
 
 #include <tmmintrin.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -47,6 +48,9 @@ class FrameQueue {
   Batch& receive_batch(int64_t now_ns, PrefetchQueue& prefetches);
   // Finishes `prefetches`. Frees the frames for which the ring has no room, and returns their number.
   uint32_t transmit_frames(std::span<rte_mbuf*> frames, PrefetchQueue& prefetches);
+
+  // The next batch has only frames of this queue.
+  void defer_stealing(int64_t now_ns) { next_steal_ns_ = std::max(next_steal_ns_, now_ns + 1); }
 
   QueueRole get_role() const { return queue_.role; }
 

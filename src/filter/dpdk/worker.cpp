@@ -16,7 +16,8 @@
 namespace syntick {
 namespace {
 
-constexpr int kPauseCount = 16;  // between empty polls
+constexpr int kPauseCount = 16;       // between empty polls
+constexpr int kMaxSynBatchCount = 4;  // between polls of the other queues
 // In the passes before and after the lanes.
 constexpr uint32_t kFramesPerPrefetchStep = 16;
 
@@ -119,12 +120,7 @@ void DpdkWorker::run_loop(WorkerContext& context) {
   IdlePolicy idle_policy;
   while (context.continue_running()) {
     const int64_t now_ns = get_monotonic_ns();
-    uint32_t frame_count = transmit_host_frames();
-    uint32_t syn_count = 0;  // the last queue is the SYNs'
-    for (FrameQueue& queue : queues_) frame_count += syn_count = serve_queue(queue, now_ns);
-    // A batch has a fixed cost, so a busy worker lets a trickle on its other queues gather for one more.
-    if (syn_count > kBatchSize / 2 && frame_count - syn_count < kBatchSize / 8)
-      frame_count += serve_queue(queues_.back(), get_monotonic_ns());
+    const uint32_t frame_count = serve_queues(now_ns);
     if (frame_count != 0) {
       idle_policy.count_frames(frame_count);
     } else if (const int64_t sleep_ns = idle_policy.get_sleep_ns(now_ns); sleep_ns == 0) {
@@ -134,6 +130,22 @@ void DpdkWorker::run_loop(WorkerContext& context) {
       context.wait_for_input(std::span<const int>(), sleep_ns);
     }
   }
+}
+
+uint32_t DpdkWorker::serve_queues(int64_t now_ns) {
+  FrameQueue& syn_queue = queues_.back();
+  uint32_t other_count = transmit_host_frames();
+  for (FrameQueue& queue : std::span(queues_).first(queues_.size() - 1))
+    other_count += serve_queue(queue, now_ns);
+  // Another worker's SYNs must not delay this one's sessions.
+  if (other_count >= kBatchSize - ReceiveRing::kMinBurstSize) syn_queue.defer_stealing(now_ns);
+  uint32_t syn_count = serve_queue(syn_queue, now_ns);
+  uint32_t frame_count = other_count + syn_count;
+  // A batch has a fixed cost, so a busy worker lets a trickle on its other queues gather.
+  if (other_count >= kBatchSize / 4) return frame_count;
+  for (int count = 1; count < kMaxSynBatchCount && syn_count > kBatchSize / 2; ++count)
+    frame_count += syn_count = serve_queue(syn_queue, get_monotonic_ns());
+  return frame_count;
 }
 
 uint32_t DpdkWorker::serve_queue(FrameQueue& queue, int64_t now_ns) {

@@ -41,7 +41,8 @@ class alignas(64) DpdkWorker {
   // One batch on its way through the worker.
   struct Batch;
 
-  // Both return the number of frames.
+  // These three return the number of frames.
+  uint32_t serve_queues(int64_t now_ns);
   uint32_t serve_queue(FrameQueue& queue, int64_t now_ns);
   uint32_t transmit_host_frames();
   void sort_frames(Batch& batch);
