@@ -50,3 +50,9 @@ then survive that gap (calculated).
 
 A flood that repeats its segments defeats the reservation. The result is then the first column: late resets, at the
 same bounded cost.
+
+## A light ACK flood on many servers
+
+The burst that lets 8,000 forgotten sessions queue at once also gave the first 7,000 forged ACKs of each server a search. That took 15% of a core for 20 s, or 9 cores on 60 servers.
+A smaller burst for bare ACKs would have left greeting clients with an unknown cookie without a reset. So they keep their searches, but in a queue of their own that gets 2.5% of a core, which is about
+what their steady budget costs. The first 200 are still searched at once.

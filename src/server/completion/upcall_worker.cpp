@@ -179,7 +179,7 @@ bool UpcallWorker::run_search(int64_t now_ms) {
   if (!deferral) return false;
   const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
   apply_decision(*deferral, deferral_handler_.search_segment(*deferral, keys_));
-  searches_.charge_time(now_ms, read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns);
+  searches_.charge_time(*deferral, now_ms, read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns);
   return true;
 }
 
