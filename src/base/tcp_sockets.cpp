@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+
 #include "base/route.hpp"
 
 namespace syntick {
@@ -23,6 +25,13 @@ void visit_tcp_sockets(uint32_t state_mask, bool reads_info, const TcpSocketHand
         .request_dump(SOCK_DIAG_BY_FAMILY, request, "list the TCP sockets (load the tcp_diag module)",
                       handle_reply);
   }
+}
+
+std::optional<uint32_t> read_idle_time_ms(const nlmsghdr& reply) {
+  const nlattr* attribute = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_INFO];
+  if (attribute == nullptr) return std::nullopt;
+  const auto& info = *static_cast<const tcp_info*>(mnl_attr_get_payload(attribute));
+  return std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv);
 }
 
 }  // namespace syntick

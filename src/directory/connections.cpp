@@ -1,59 +1,32 @@
 #include "directory/connections.hpp"
 
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
-#include <linux/inet_diag.h>
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_conntrack_tcp.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
-#include <linux/sock_diag.h>
 
-#include <algorithm>
-#include <cstring>
 #include <fstream>
 
-#include "base/netlink.hpp"
+#include "base/route.hpp"
+#include "base/tcp_sockets.hpp"
 
 namespace syntick::directory {
 namespace {
 
-Address load_address(bool is_ipv4, const void* address) {
-  const auto* bytes = static_cast<const uint8_t*>(address);
-  return is_ipv4 ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
-}
-
-int64_t read_idle_time_ms(const nlmsghdr& reply) {
-  const nlattr* attribute = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_INFO];
-  tcp_info info{};
-  if (attribute != nullptr)
-    std::memcpy(&info, mnl_attr_get_payload(attribute),
-                std::min<size_t>(sizeof(info), mnl_attr_get_payload_len(attribute)));
-  return std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv);
-}
-
 void add_sockets(const ServiceSet& services, bool reads_idle_times, int64_t now_ms,
                  std::vector<Claim>& claims) {
-  for (const uint8_t family : {AF_INET, AF_INET6}) {
-    inet_diag_req_v2 request{};
-    request.sdiag_family = family;
-    request.sdiag_protocol = IPPROTO_TCP;
-    // A half-open socket may be a forged SYN's.
-    for (const int state :
-         {TCP_ESTABLISHED, TCP_FIN_WAIT1, TCP_FIN_WAIT2, TCP_CLOSE_WAIT, TCP_LAST_ACK, TCP_CLOSING})
-      request.idiag_states |= 1U << state;
-    request.idiag_ext = reads_idle_times ? 1U << (INET_DIAG_INFO - 1) : 0;
-    NetlinkSocket(NETLINK_SOCK_DIAG)
-        .request_dump(SOCK_DIAG_BY_FAMILY, request, "list the TCP connections", [&](const nlmsghdr& reply) {
-          const inet_diag_sockid& id = static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply))->id;
-          const Flow flow{load_address(family == AF_INET, id.idiag_dst),
-                          load_address(family == AF_INET, id.idiag_src), ntohs(id.idiag_dport),
-                          ntohs(id.idiag_sport)};
-          if (services.contains(flow.destination, flow.destination_port))
-            claims.push_back({flow, false, now_ms - (reads_idle_times ? read_idle_time_ms(reply) : 0), 0});
-        });
-  }
+  // A half-open socket may be a forged SYN's.
+  uint32_t state_mask = 0;
+  for (const int state :
+       {TCP_ESTABLISHED, TCP_FIN_WAIT1, TCP_FIN_WAIT2, TCP_CLOSE_WAIT, TCP_LAST_ACK, TCP_CLOSING})
+    state_mask |= 1U << state;
+  visit_tcp_sockets(state_mask, reads_idle_times, [&](const Flow& flow, const nlmsghdr& reply) {
+    if (services.contains(flow.destination, flow.destination_port))
+      claims.push_back(
+          {flow, false, now_ms - (reads_idle_times ? read_idle_time_ms(reply).value_or(0) : 0), 0});
+  });
 }
 
 // A dump would load the module on a host that does not use it.
@@ -77,11 +50,12 @@ void add_translated_flows(const ServiceSet& services, int64_t now_ms, std::vecto
     NetlinkAttributes addresses = parse_nested_attributes(tuple[CTA_TUPLE_IP]);
     NetlinkAttributes ports = parse_nested_attributes(tuple[CTA_TUPLE_PROTO]);
     const bool is_ipv4 = addresses.contains(CTA_IP_V4_SRC);
-    const Flow flow{
-        load_address(is_ipv4, mnl_attr_get_payload(addresses.at(is_ipv4 ? CTA_IP_V4_SRC : CTA_IP_V6_SRC))),
-        load_address(is_ipv4, mnl_attr_get_payload(addresses.at(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST))),
-        ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_SRC_PORT))),
-        ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_DST_PORT)))};
+    const Flow flow{load_address(is_ipv4 ? AF_INET : AF_INET6,
+                                 mnl_attr_get_payload(addresses.at(is_ipv4 ? CTA_IP_V4_SRC : CTA_IP_V6_SRC))),
+                    load_address(is_ipv4 ? AF_INET : AF_INET6,
+                                 mnl_attr_get_payload(addresses.at(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST))),
+                    ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_SRC_PORT))),
+                    ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_DST_PORT)))};
     if (services.contains(flow.destination, flow.destination_port))
       claims.push_back({flow, false, now_ms, 0});
   };

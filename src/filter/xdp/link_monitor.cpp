@@ -97,7 +97,7 @@ void LinkMonitor::run_lockless_loop(WorkerContext& context) {
     const int64_t timeout_ms =
         std::clamp<int64_t>(lockless_sample_ms_ - get_monotonic_ms(), 0, LossDetector::kSampleIntervalMs);
     lock.unlock();
-    context.wait_for_input(std::span<const int>(), timeout_ms * kNanosecondsPerMillisecond);
+    context.wait_for_timeout(timeout_ms * kNanosecondsPerMillisecond);
   }
 }
 

@@ -125,7 +125,7 @@ class XdpTransport final : public FilterTransport {
     constexpr int64_t kPollIntervalNs = 5 * kNanosecondsPerMillisecond;
     while (context.continue_running()) {
       if (get_remaining_lease_ms(program_->get_lease()) > 0) return true;
-      context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+      context.wait_for_timeout(kPollIntervalNs);
     }
     return false;
   }

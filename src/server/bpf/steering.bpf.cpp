@@ -87,28 +87,26 @@ SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
 
 }  // namespace
 
-// Sets the scratch's segment, except for its options. Returns a ParseStatus.
-SYNTICK_BPF_FUNCTION uint32_t parse_linear_headers(__sk_buff* packet, uint32_t link_header_size) {
+// Sets the scratch's segment, except for its options.
+SYNTICK_BPF_FUNCTION ParseStatus parse_linear_headers(__sk_buff* packet, uint32_t link_header_size) {
   Scratch& scratch = get_singleton(scratch_map);
   const uint8_t* data = bpf::get_packet_pointer(packet->data) + (link_header_size & 15);
   const uint8_t* end = bpf::get_packet_pointer(packet->data_end);
   IpHeader header;
   ParseStatus status = parse_ip_header(data, end, header);
-  if (status != ParseStatus::kOk) return static_cast<uint32_t>(status);
-  if (header.protocol != kProtocolTcp || header.fragment_offset != 0) {
-    return static_cast<uint32_t>(ParseStatus::kNotTcp);
-  }
+  if (status != ParseStatus::kOk) return status;
+  if (header.protocol != kProtocolTcp || header.fragment_offset != 0) return ParseStatus::kNotTcp;
   scratch.is_fragment = header.is_fragment;
-  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, scratch.segment));
+  return parse_tcp_header(data + header.header_size, end, header, scratch.segment);
 }
 
 // Linearizing copies data, so it is done only if the headers are not already contiguous.
 SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) {
   constexpr uint32_t kMaxSize = kEthernetHeaderSize + kMaxIpHeaderSize + kTcpHeaderSize;
-  const auto status = static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size));
+  const ParseStatus status = parse_linear_headers(packet, link_header_size);
   if (status != ParseStatus::kTruncated) return status == ParseStatus::kOk;
   call_helper<BPF_FUNC_skb_pull_data>(packet, packet->len < kMaxSize ? packet->len : kMaxSize);
-  return static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size)) == ParseStatus::kOk;
+  return parse_linear_headers(packet, link_header_size) == ParseStatus::kOk;
 }
 
 SYNTICK_INLINE Verdict steer_by_socket(__sk_buff* packet, const Context& context) {

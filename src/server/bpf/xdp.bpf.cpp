@@ -25,13 +25,12 @@ SYNTICK_INLINE Outcome parse_packet(const Context& context, const uint8_t* packe
 
 }  // namespace
 
-// Sets the scratch's segment and service index. Returns the Outcome of classify_headers().
-SYNTICK_BPF_FUNCTION int parse_frame(xdp_md* frame, int is_ipv4) {
+// Sets the scratch's segment and service index.
+SYNTICK_BPF_FUNCTION Outcome parse_frame(xdp_md* frame, int is_ipv4) {
   const Context context;
   const uint8_t* packet = bpf::get_packet_pointer(frame->data) + kEthernetHeaderSize;
   const uint8_t* end = bpf::get_packet_pointer(frame->data_end);
-  return static_cast<int>(is_ipv4 ? parse_packet<true>(context, packet, end)
-                                  : parse_packet<false>(context, packet, end));
+  return is_ipv4 ? parse_packet<true>(context, packet, end) : parse_packet<false>(context, packet, end);
 }
 
 // Frames with a VLAN tag, or with headers outside their linear part, go to the tc program.
@@ -63,7 +62,7 @@ SYNTICK_INLINE int handle_frame(xdp_md* frame) {
     if ((packet[kIpv6HeaderSize + 13] & kSyn) != 0) return is_syn_flood ? handle_ipv6_syn(frame) : XDP_PASS;
     if (!is_segment_flood) return XDP_PASS;
   }
-  const auto outcome = static_cast<Outcome>(parse_frame(frame, is_ipv4));
+  const Outcome outcome = parse_frame(frame, is_ipv4);
   if (outcome == Outcome::kSynAnswered && is_syn_flood) return handle_parsed_syn(frame);
   return outcome == Outcome::kSegment && is_segment_flood ? handle_parsed_segment(frame) : XDP_PASS;
 }

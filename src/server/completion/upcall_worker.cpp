@@ -63,7 +63,7 @@ void UpcallWorker::run(WorkerContext& context) {
     // After a long pause, this thread may resume before the lease is renewed.
     if (!has_keyring || read_leased_keys(state.leases, now_ms).count == 0) {
       update_keys(now_ms);
-      context.wait_for_input(std::span<const int>(), kWorkerPollIntervalMs * kNanosecondsPerMillisecond);
+      context.wait_for_timeout(kWorkerPollIntervalMs * kNanosecondsPerMillisecond);
       continue;
     }
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)

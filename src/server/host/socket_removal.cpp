@@ -25,17 +25,10 @@ inet_diag_req_v2 make_request(const Flow& flow) {
   return request;
 }
 
-SocketState parse_state(const nlmsghdr& reply) {
-  const nlattr* attribute = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_INFO];
-  if (attribute == nullptr) return {};
-  const auto& information = *static_cast<const tcp_info*>(mnl_attr_get_payload(attribute));
-  return {std::min(information.tcpi_last_data_recv, information.tcpi_last_ack_recv)};
-}
-
 }  // namespace
 
 void destroy_socket_if(const Flow& flow, uint32_t interface_index,
-                       const std::function<bool(const SocketState&)>& should_destroy) {
+                       const std::function<bool(std::optional<uint32_t>)>& should_destroy) {
   inet_diag_req_v2 request = make_request(flow);
   request.id.idiag_if = interface_index;
   bool is_selected = false;
@@ -43,7 +36,7 @@ void destroy_socket_if(const Flow& flow, uint32_t interface_index,
     const auto& socket = get_header<inet_diag_msg>(reply);
     // With the socket's cookie, the second request cannot match a successor on the tuple.
     std::ranges::copy(socket.id.idiag_cookie, request.id.idiag_cookie);
-    is_selected = socket.idiag_state != TCP_LISTEN && should_destroy(parse_state(reply));
+    is_selected = socket.idiag_state != TCP_LISTEN && should_destroy(read_idle_time_ms(reply));
   };
   try {
     NetlinkSocket netlink(NETLINK_SOCK_DIAG);

@@ -8,14 +8,9 @@
 
 namespace syntick::server {
 
-struct SocketState {
-  // Since the connection's last segment. A half-open or TIME_WAIT socket has none.
-  std::optional<uint32_t> idle_ms;
-};
-
 // Destroys the socket that receives `flow` on `interface_index`, unless it is a listener or `should_destroy`
-// returns false.
+// returns false for its read_idle_time_ms().
 void destroy_socket_if(const Flow& flow, uint32_t interface_index,
-                       const std::function<bool(const SocketState&)>& should_destroy);
+                       const std::function<bool(std::optional<uint32_t> idle_ms)>& should_destroy);
 
 }  // namespace syntick::server

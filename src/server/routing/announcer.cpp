@@ -64,7 +64,7 @@ void Announcer::run(WorkerContext& context) {
       next_update_ms =
           now_ms + std::clamp(20 * session_count_time_ms_, kRouteUpdateIntervalMs, kMaxRouteUpdateIntervalMs);
     }
-    context.wait_for_input(std::span<const int>(), kDrainPollIntervalMs * kNanosecondsPerMillisecond);
+    context.wait_for_timeout(kDrainPollIntervalMs * kNanosecondsPerMillisecond);
   }
 }
 

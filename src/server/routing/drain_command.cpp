@@ -21,9 +21,7 @@ constexpr int64_t kSettleTimeMs = 2000;
 std::shared_ptr<DrainState> map_drain_state() {
   for (const Interface& device : list_injection_devices()) {
     for (const FileDescriptor& program : open_programs(device.index, TcxHook::kIngress, "syntick_inject")) {
-      const auto maps = open_program_maps(program.get());
-      if (const auto map = maps.find(kDrainMapName); map != maps.end())
-        return std::static_pointer_cast<DrainState>(map_bpf_array(map->second.get(), sizeof(DrainState)));
+      if (auto state = map_program_value<DrainState>(program.get(), kDrainMapName)) return state;
     }
   }
   throw std::runtime_error(
