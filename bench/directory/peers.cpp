@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <deque>
+#include <numeric>
 
 #include "base/capabilities.hpp"
 #include "base/clock.hpp"
@@ -15,6 +16,8 @@
 namespace syntick::directory {
 namespace {
 
+// The real server has the lowest address, so it is a relay, which is the dearest role. The peers follow.
+constexpr Owner kServer = kFirstPeer;
 constexpr int64_t kIntervalMs = 100;
 constexpr int64_t kRetentionS = 210;
 constexpr int64_t kLifetimeS =
@@ -40,12 +43,23 @@ struct Workload {
 
 class SyntheticPeer {
  public:
-  SyntheticPeer(const TlsContext& tls, const Workload& workload, uint16_t index, const Endpoint& endpoint)
-      : tls_(tls), workload_(workload), index_(index), publisher_(tls, [this] { return list_claims(); }) {
+  SyntheticPeer(const TlsContext& tls, const Workload& workload, uint16_t index, const Endpoint& endpoint,
+                const RelayGroups& groups)
+      : tls_(tls), workload_(workload), index_(index), groups_(groups), publisher_(tls, [this] {
+          return list_claims();
+        }) {
     publisher_.set_listener(open_listener(endpoint));
   }
 
-  void handle_sockets(int64_t now_ms) { publisher_.handle_sockets(now_ms); }
+  void handle_sockets(int64_t now_ms) {
+    publisher_.handle_sockets(now_ms);
+    publisher_.send_due_bundle(now_ms);
+  }
+
+  void relay_changes(const SyntheticPeer& member, int64_t now_ms) {
+    if (&member != this && groups_.is_in_own_group(kServer + 1 + member.index_))
+      member.publisher_.relay_changes(publisher_.get_relay_queue(), now_ms);
+  }
 
   void run_interval(const Endpoint& server, int64_t now_ms) {
     std::vector<Claim> changes;
@@ -57,8 +71,12 @@ class SyntheticPeer {
     try {
       if (!stream_) stream_.emplace(tls_, start_connection(server), tls_.get_keys().front().fingerprint);
       for (uint8_t buffer[16384]; stream_->continue_handshake() && stream_->read_bytes(buffer) != 0;) {
+        const RelayChoice choice = groups_.select_relays(~OwnerSet(), false);
+        if (!std::exchange(has_request_, true))
+          stream_->write_bytes(encode_request({choice.paused[kServer], choice.relays[kServer]}));
       }
     } catch (const FeedError&) {
+      has_request_ = false;
       stream_.reset();  // the server has not started yet
     }
   }
@@ -76,7 +94,9 @@ class SyntheticPeer {
   const TlsContext& tls_;
   const Workload& workload_;
   uint16_t index_;
+  const RelayGroups groups_;
   FeedPublisher publisher_;
+  bool has_request_ = false;
   std::optional<TlsStream> stream_;
   int64_t next_index_ = 0;
 };
@@ -88,14 +108,22 @@ void run_peers(std::span<char*> arguments) {
   const Endpoint server = parse_peer(arguments[1], true);
   const Workload workload{parse_integer(arguments[2], 0, 4'000'000), parse_integer(arguments[3], 1, 3000)};
   std::deque<SyntheticPeer> peers;
-  for (const char* text : arguments.subspan(4))
-    peers.emplace_back(tls, workload, peers.size(), parse_peer(text, true));
-  // Real peers' intervals begin at different times.
+  std::vector<Owner> owners(arguments.size() - 3);
+  for (const char* text : arguments.subspan(4)) {
+    std::iota(owners.begin(), owners.end(), kServer);
+    owners[peers.size() + 1] = kSelf;
+    peers.emplace_back(tls, workload, peers.size(), parse_peer(text, true), RelayGroups(owners));
+  }
+  // A group publishes within a few milliseconds, and each at another time.
   for (int64_t time_ms = workload.start_ms; time_ms < workload.start_ms + kMaxDurationMs; ++time_ms) {
     sleep_ms(time_ms - get_monotonic_ms());
-    for (size_t index = time_ms % kIntervalMs; index < peers.size(); index += kIntervalMs) {
-      peers[index].handle_sockets(get_monotonic_ms());
+    for (size_t index = 0; index < peers.size(); ++index) {
+      const int64_t phase_ms = (time_ms - get_group_index(index + 1, owners.size()) * 37) % kIntervalMs;
+      if (phase_ms % 10 == 2) peers[index].handle_sockets(get_monotonic_ms());
+      if (phase_ms != 0) continue;
       peers[index].run_interval(server, get_monotonic_ms());
+      const int64_t now_ms = get_monotonic_ms();
+      for (SyntheticPeer& relay : peers) relay.relay_changes(peers[index], now_ms);
     }
   }
 }

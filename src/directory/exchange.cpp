@@ -210,7 +210,8 @@ void Exchange::store_routes() {
       state_.handoff_owners[handoff_count++] = owner;
   }
   std::atomic_ref(state_.handoff_count).store(handoff_count);
-  if (std::exchange(members_, members) != members) assign_arbiters(members, state_.arbiters);
+  if (members != members_) assign_arbiters(members, state_.arbiters, members_);
+  members_ = std::move(members);
 }
 
 void Exchange::store_server_id(Owner owner, ServerId id) {

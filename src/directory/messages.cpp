@@ -1,8 +1,10 @@
 #include "directory/messages.hpp"
 
+#include <endian.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 namespace syntick::directory {
@@ -59,20 +61,18 @@ class BodyReader {
   bool is_done() const { return rest_.empty(); }
 
   const uint8_t* take_bytes(size_t size) {
-    if (size > rest_.size())
-      throw FeedError(fmt::format("a {} message of {} bytes is truncated", name_, size_));
+    if (size > rest_.size()) throw_truncation_error();
     return std::exchange(rest_, rest_.subspan(size)).data();
   }
   uint64_t take_integer(size_t size) {
     uint64_t value = 0;
-    for (const uint8_t byte : std::span(take_bytes(size), size)) value = value << 8 | byte;
-    return value;
+    std::memcpy(&value, take_bytes(size), size);
+    return be64toh(value) >> (64 - 8 * size);
   }
   uint64_t take_bounded(size_t size, const char* field, uint64_t maximum) {
     const uint64_t value = take_integer(size);
-    if (value <= maximum) return value;
-    throw FeedError(
-        fmt::format("a {} message has {} {}, above the maximum of {}", name_, field, value, maximum));
+    if (value > maximum) throw_range_error(field, value, maximum);
+    return value;
   }
   int64_t take_time_ms() { return take_bounded(8, "time_ms", kMaxTimeMs); }
   uint16_t take_word() { return take_integer(2); }
@@ -87,6 +87,16 @@ class BodyReader {
   }
 
  private:
+  // Out of line, so that the functions above are inlined.
+  [[noreturn, gnu::noinline]] void throw_truncation_error() const {
+    throw FeedError(fmt::format("a {} message of {} bytes is truncated", name_, size_));
+  }
+  [[noreturn, gnu::noinline]] void throw_range_error(const char* field, uint64_t value,
+                                                     uint64_t maximum) const {
+    throw FeedError(
+        fmt::format("a {} message has {} {}, above the maximum of {}", name_, field, value, maximum));
+  }
+
   std::span<const uint8_t> rest_;
   const char* name_;
   size_t size_;
@@ -106,7 +116,7 @@ Hello parse_hello(BodyReader reader) {
           reader.take_integer(8)};
 }
 
-std::vector<Claim> parse_claims(BodyReader reader) {
+[[gnu::flatten]] std::vector<Claim> parse_claims(BodyReader reader) {
   const int64_t time_ms = reader.take_time_ms();
   std::vector<Claim> claims;
   claims.reserve(reader.get_remaining_size() / kMinClaimSize);
@@ -227,15 +237,17 @@ void append_position(Bytes& output, const Position& position) {
 }
 
 RequestBytes encode_request(const Request& request) {
-  RequestBytes bytes{static_cast<uint8_t>((request.is_paused ? 1 : 0) | (request.needs_relay ? 2 : 0))};
+  RequestBytes bytes{static_cast<uint8_t>((request.is_paused ? 1 : 0) | (request.needs_relay ? 2 : 0) |
+                                          (request.is_poll ? 4 : 0))};
   store_be32(&bytes[1], request.sequence);
   return bytes;
 }
 
 Request parse_request(const RequestBytes& bytes) {
   BodyReader reader(bytes, "request");
-  const uint64_t flags = reader.take_bounded(1, "flags", 3);
-  return {(flags & 1) != 0, (flags & 2) != 0, static_cast<uint32_t>(reader.take_integer(4))};
+  const uint64_t flags = reader.take_bounded(1, "flags", 7);
+  return {(flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0,
+          static_cast<uint32_t>(reader.take_integer(4))};
 }
 
 void FeedParser::add_input(std::span<const uint8_t> input) {

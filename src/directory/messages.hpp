@@ -72,12 +72,14 @@ inline int32_t compare_sequences(uint32_t sequence, uint32_t other) {
   return static_cast<int32_t>(sequence - other);
 }
 
-// All that a subscriber may send. A connection starts with both flags false.
+// All that a subscriber may send. A connection starts with no flag.
 struct Request {
   bool is_paused = false;    // the subscriber gets this feed from a relay
   bool needs_relay = false;  // the publisher is to relay its group's feeds
-  uint32_t sequence = 0;     // at which a paused feed resumes
+  bool is_poll = false;   // a paused feed is to send what it has from `sequence` on, or else its next changes
+  uint32_t sequence = 0;  // also where the feed resumes if this ends its pause
 
+  bool is_idle() const { return is_paused && !needs_relay; }
   bool operator==(const Request&) const = default;
 };
 using RequestBytes = std::array<uint8_t, 5>;

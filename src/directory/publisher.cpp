@@ -18,7 +18,7 @@ constexpr int64_t kHandshakeTimeoutMs = 10'000;
 // In chunks, of which each checkpoint is one. A subscriber that is further behind needs a new snapshot.
 constexpr size_t kMaxBacklogLength = 600;
 constexpr size_t kMaxHistoryLength = 100;
-constexpr int kPausedKeepaliveS = 120;  // only frees the connections of subscribers that are gone
+constexpr int kIdleKeepaliveS = 120;  // only frees the connections of subscribers that are gone
 
 }  // namespace
 
@@ -71,7 +71,7 @@ void FeedPublisher::publish_changes(std::span<const Claim> changes, const Checkp
   if (history_.size() >= kMaxHistoryLength) history_.clear();
   if (!history_.empty()) history_.push_back(chunk);
   if (batches_.size() >= kMaxHistoryLength) batches_.pop_front();
-  batches_.push_back({start.sequence, chunk});
+  batches_.push_back({start.sequence, chunk, numbered_offset});
   bool is_relaying = false;
   for (auto position = subscribers_.begin(); position != subscribers_.end();) {
     auto& [id, subscriber] = *position++;
@@ -80,12 +80,18 @@ void FeedPublisher::publish_changes(std::span<const Claim> changes, const Checkp
       if (checkpoint.time_ms - handshake->second > kHandshakeTimeoutMs) remove_subscriber(id);
     } else if (subscriber.stream.has_retired_key()) {
       remove_subscriber(id);
-    } else if (!subscriber.request.is_paused) {
+    } else if (std::exchange(subscriber.request.is_poll, false) || !subscriber.request.is_paused) {
       send_chunk(id, chunk);
     }
   }
   relay_queue_.set_active(is_relaying);
-  relay_queue_.add_messages(start, std::span(*chunk).subspan(numbered_offset), count, checkpoint.time_ms);
+  relay_changes(relay_queue_, checkpoint.time_ms);
+}
+
+void FeedPublisher::relay_changes(RelayQueue& queue, int64_t now_ms) const {
+  const Batch& batch = batches_.back();
+  queue.add_messages({feed_id_, batch.sequence}, std::span(*batch.chunk).subspan(batch.numbered_offset),
+                     sequence_ - batch.sequence, now_ms);
 }
 
 void FeedPublisher::send_due_bundle(int64_t now_ms) {
@@ -131,18 +137,20 @@ void FeedPublisher::read_requests(Subscriber& subscriber) {
     const size_t size = subscriber.stream.read_bytes(bytes);
     if (size == 0) return;
     if (size != bytes.size()) throw FeedError("a request does not fill one TLS record");
-    const Request request = parse_request(bytes);
-    if (std::exchange(subscriber.request, request).is_paused && !request.is_paused)
-      resume_feed(subscriber, request.sequence);
+    Request& request = subscriber.request;
+    const Request last = std::exchange(request, parse_request(bytes));
+    if (last.is_paused && (request.is_poll || !request.is_paused)) resume_feed(subscriber, request.sequence);
     if (request.needs_relay) relay_queue_.set_active(true);
-    set_keepalive(subscriber.stream.get_socket(),
-                  request.is_paused && !request.needs_relay ? kPausedKeepaliveS : kPublisherKeepaliveS);
+    if (request.is_idle() != last.is_idle())
+      set_keepalive(subscriber.stream.get_socket(),
+                    request.is_idle() ? kIdleKeepaliveS : kPublisherKeepaliveS);
   }
   throw FeedError("a subscriber sends too many requests");
 }
 
 void FeedPublisher::resume_feed(Subscriber& subscriber, uint32_t sequence) {
   if (sequence == sequence_) return;
+  subscriber.request.is_poll = false;
   auto batch = batches_.end();
   do {
     if (batch == batches_.begin() || subscriber.output.size() > kMaxBacklogLength)

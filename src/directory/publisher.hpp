@@ -34,6 +34,8 @@ class FeedPublisher {
   void publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint);
   // Sends the relay queue's messages, if they are due, to the subscribers that have asked for them.
   void send_due_bundle(int64_t now_ms);
+  // Adds this feed's last changes to `queue`.
+  void relay_changes(RelayQueue& queue, int64_t now_ms) const;
   RelayQueue& get_relay_queue() { return relay_queue_; }
   const RelayQueue& get_relay_queue() const { return relay_queue_; }
 
@@ -50,11 +52,12 @@ class FeedPublisher {
     std::deque<Chunk> output;
     size_t sent_size = 0;  // of the first chunk
     bool is_blocked = false;
-    Request request;
+    Request request;  // the last; `is_poll` stays until it is answered
   };
   struct Batch {
     uint32_t sequence;  // of its first message
     Chunk chunk;
+    size_t numbered_offset;  // of its claims
   };
 
   void accept_subscribers(int64_t now_ms);

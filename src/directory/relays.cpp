@@ -15,11 +15,15 @@ constexpr int64_t kMinBundleIntervalMs = 40;
 }  // namespace
 
 // With G groups, an interval costs each server G bundles and N / G / kMembersPerRelay direct messages.
+size_t get_group_index(size_t index, size_t server_count) {
+  return index * std::lround(std::sqrt(static_cast<double>(server_count) / kMembersPerRelay)) / server_count;
+}
+
 RelayGroups::RelayGroups(std::span<const Owner> owners) {
   if (owners.size() < kMinServerCount) return;
-  groups_.resize(std::lround(std::sqrt(static_cast<double>(owners.size()) / kMembersPerRelay)));
+  groups_.resize(get_group_index(owners.size() - 1, owners.size()) + 1);
   for (size_t index = 0; index < owners.size(); ++index)
-    groups_[index * groups_.size() / owners.size()].push_back(owners[index]);
+    groups_[get_group_index(index, owners.size())].push_back(owners[index]);
   for (const std::vector<Owner>& group : groups_) {
     const auto self = std::ranges::find(group, kSelf);
     if (self == group.end()) continue;
@@ -28,23 +32,21 @@ RelayGroups::RelayGroups(std::span<const Owner> owners) {
   }
 }
 
-RelayChoice RelayGroups::select_relays(const OwnerSet& current, bool is_relaying) const {
-  const auto is_available = [&](Owner owner) { return owner == kSelf || current[owner]; };
+RelayChoice RelayGroups::select_relays(const OwnerSet& available, bool is_relaying) const {
+  const auto is_available = [&](Owner owner) { return owner == kSelf || available[owner]; };
   RelayChoice choice;
   for (const std::vector<Owner>& group : groups_) {
+    const size_t first_index = own_index_ % ((group.size() + kMembersPerRelay / 2) / kMembersPerRelay);
+    Owner relay = kNoOwner;
+    for (size_t step = 0; step < group.size() && relay == kNoOwner; ++step) {
+      if (const Owner owner = group[(first_index + step) % group.size()]; is_available(owner)) relay = owner;
+    }
     if (own_group_[group.front()]) {
       choice.leader = *std::ranges::find_if(group, is_available);
-      if (is_relaying) continue;
+      if (is_relaying || relay == kSelf) continue;
     }
-    const size_t first_index = own_index_ % ((group.size() + kMembersPerRelay / 2) / kMembersPerRelay);
-    for (size_t step = 0; step < group.size(); ++step) {
-      const Owner relay = group[(first_index + step) % group.size()];
-      if (!is_available(relay)) continue;
-      if (relay == kSelf) break;
-      choice.relays.set(relay);
-      for (const Owner owner : group) choice.relayed.set(owner);
-      break;
-    }
+    if (relay != kNoOwner) choice.relays.set(relay);
+    for (const Owner owner : group) choice.paused.set(owner);
   }
   return choice;
 }

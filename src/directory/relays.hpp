@@ -3,6 +3,7 @@
 // clock, socket or thread.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -18,12 +19,15 @@ using OwnerSet = std::bitset<kOwnerCount>;
 
 struct RelayChoice {
   OwnerSet relays;
-  OwnerSet relayed;  // the peers whose group has a relay
-  // The first current member of this server's group. If all publish when it does, a relay sends one bundle.
+  OwnerSet paused;  // the peers that this server does not read directly
+  // The first available member of this server's group. If all publish when it does, a relay sends one bundle.
   Owner leader = kSelf;
 };
 
-// Servers whose lists differ disagree about the groups. That costs direct feeds, and nothing else.
+// Of the server at `index` in the order of the addresses.
+size_t get_group_index(size_t index, size_t server_count);
+
+// Servers whose lists differ disagree about the groups. That costs polls, and nothing else.
 class RelayGroups {
  public:
   RelayGroups() = default;
@@ -31,7 +35,10 @@ class RelayGroups {
   explicit RelayGroups(std::span<const Owner> owners);
 
   // A server that `is_relaying` reads its own group directly.
-  RelayChoice select_relays(const OwnerSet& current, bool is_relaying) const;
+  RelayChoice select_relays(const OwnerSet& available, bool is_relaying) const;
+  // Enough for one group's feeds to stay current without their relay. With a bound, a fleet that is short of
+  // CPU time does not fall back to N * N messages, from which it would not recover.
+  size_t get_max_polls_per_interval() const { return std::max<size_t>(own_group_.count() / 3, 8); }
   bool is_in_own_group(Owner owner) const { return own_group_[owner]; }
 
  private:

@@ -1,6 +1,7 @@
 #include "directory/session_table.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace syntick::directory {
@@ -25,10 +26,25 @@ Entry replace_age(Entry entry, int32_t age_s, uint32_t now_s) {
 
 bool is_empty(const Entry& slot) { return get_owner(load_entry(slot)) == kNoOwner; }
 
-Entry* find_empty_slot(Bucket& bucket) {
-  Entry* slot = std::ranges::find_if(bucket.entries, is_empty);
-  return slot == std::end(bucket.entries) ? nullptr : slot;
+// One bit for each entry. A loop that stopped at the first would mispredict a branch for every claim.
+uint32_t match_entries(const Bucket& bucket, auto is_match) {
+  uint32_t mask = 0;
+  constexpr uint32_t kCount = sizeof(Bucket) / sizeof(Entry);
+#pragma GCC unroll 8
+  for (uint32_t index = 0; index < kCount; ++index)
+    mask |= uint32_t{is_match(load_entry(bucket.entries[index]))} << index;
+  return mask;
 }
+
+uint32_t match_empty_slots(const Bucket& bucket) {
+  return match_entries(bucket, [](Entry entry) { return get_owner(entry) == kNoOwner; });
+}
+
+Entry* get_first_match(Bucket& bucket, uint32_t mask) {
+  return mask == 0 ? nullptr : &bucket.entries[std::countr_zero(mask)];
+}
+
+Entry* find_empty_slot(Bucket& bucket) { return get_first_match(bucket, match_empty_slots(bucket)); }
 
 }  // namespace
 
@@ -106,15 +122,19 @@ void SessionTable::apply_requests() {
 
 void SessionTable::sweep_part(uint32_t part_count) {
   const uint32_t now_s = read_time_s();
+  constexpr int32_t kRenewalAgeS = kMaxAgeS + kMaxAgeS / 16;
+  const int32_t max_ages_s[] = {kRenewalAgeS,
+                                static_cast<int32_t>(std::min<int64_t>(retention_s_, kRenewalAgeS))};
+  const auto is_due = [&](Entry entry) {
+    return get_age_s(entry, now_s) * int{get_owner(entry) != kNoOwner} >
+           max_ages_s[(entry & kClosedFlag) != 0];
+  };
   for (size_t count = buckets_.size() / part_count + 1; count != 0; --count) {
-    for (Entry& slot : buckets_[sweep_index_++ & get_mask()].entries) {
+    Bucket& bucket = buckets_[sweep_index_++ & get_mask()];
+    for (uint32_t mask = match_entries(bucket, is_due); mask != 0; mask &= mask - 1) {
+      Entry& slot = *get_first_match(bucket, mask);
       const Entry entry = load_entry(slot);
-      if (get_owner(entry) == kNoOwner) continue;
-      if (is_expired(entry, now_s)) {
-        write_entry(slot, 0);
-      } else if (get_age_s(entry, now_s) > kMaxAgeS + kMaxAgeS / 16) {
-        write_entry(slot, replace_age(entry, kMaxAgeS, now_s));
-      }
+      write_entry(slot, is_expired(entry, now_s) ? 0 : replace_age(entry, kMaxAgeS, now_s));
     }
   }
 }
@@ -128,10 +148,9 @@ Entry* SessionTable::find_slot(uint64_t fingerprint) const {
 Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
   const uint32_t indexes[] = {static_cast<uint32_t>(fingerprint & get_mask()),
                               get_other_bucket_index(fingerprint & get_mask(), fingerprint)};
-  const auto count_empty_slots = [&](uint32_t index) {
-    return std::ranges::count_if(buckets_[index].entries, is_empty);
-  };
-  if (Entry* slot = find_empty_slot(buckets_[std::ranges::max(indexes, {}, count_empty_slots)])) return slot;
+  const uint32_t masks[] = {match_empty_slots(buckets_[indexes[0]]), match_empty_slots(buckets_[indexes[1]])};
+  const bool side = std::popcount(masks[1]) > std::popcount(masks[0]);
+  if (Entry* slot = get_first_match(buckets_[indexes[side]], masks[side])) return slot;
   for (const uint32_t index : indexes) {
     for (Entry& slot : buckets_[index].entries) {
       const Entry entry = load_entry(slot);

@@ -21,28 +21,29 @@ constexpr int64_t kRequestIntervalMs = 250;  // between passes over the table
 constexpr int64_t kMinDelayBoundMs = 20;
 constexpr int64_t kLateDelayMs = 200;
 constexpr uint32_t kMaxLateCount = 300;  // 30 s, which is more than a new subscriber gets as history
-// A feed pauses while its relayed checkpoints are recent, and resumes in time to stay current.
-constexpr int64_t kMaxPauseLagMs = 300;
-constexpr int64_t kMinResumeLagMs = 500;
-// A paused feed's keepalives only find a cut link, because a silent peer's feed resumes.
+// A paused feed is polled when it is this far behind, and its server is no relay if it takes as long again.
+constexpr int64_t kPollLagMs = 300;
+// A paused feed's keepalives only find a cut link, because a poll finds a silent peer.
 constexpr size_t kPausedKeepalivesPerSecond = 30;
 
 }  // namespace
 
 void FeedSubscriber::restore_peer(Owner owner, const Endpoint& endpoint) {
-  peers_[owner] = {endpoint};
+  if (owner >= links_.size()) links_.resize(owner + 1);
   links_[owner] = {};
+  links_[owner].peer = &(peers_[owner] = {endpoint});
   table_.request_snapshot(owner);
 }
 
 void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t /*now_ms*/) {
   std::erase_if(peers_,
                 [&](const auto& item) { return std::ranges::count(endpoints, item.second.endpoint) == 0; });
-  std::erase_if(links_, [&](const auto& item) { return !peers_.contains(item.first); });
-  std::erase_if(feed_owners_, [&](const auto& item) { return !peers_.contains(item.second); });
+  absl::erase_if(feed_owners_, [&](const auto& item) { return !peers_.contains(item.second); });
   groups_.reset();
   for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
-    if (!peers_.contains(owner)) table_.request_removal(owner);
+    if (peers_.contains(owner)) continue;
+    table_.request_removal(owner);
+    if (owner < links_.size()) links_[owner] = {};
   }
   table_.apply_requests();
   Owner owner = kFirstPeer;
@@ -86,18 +87,21 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
     return link.answer_time_ms && now_ms - *link.answer_time_ms < kMaxAnswerAgeMs;
   };
   size_t alive_count = 1;
-  for (const auto& [owner, link] : links_) {
+  for (Owner owner = kFirstPeer; owner < links_.size(); ++owner) {
+    if (links_[owner].peer == nullptr) continue;
     try {
       maintain_connection(owner, now_ms);
     } catch (const std::runtime_error& error) {
       close_connection(owner, error.what());
     }
-    alive_count += is_alive(link);
+    alive_count += is_alive(links_[owner]);
   }
   const int64_t interval_ms = std::min(now_ms - maintenance_time_ms_.value_or(now_ms), kMaxFeedLagMs);
   maintenance_time_ms_ = now_ms;
-  for (auto& [owner, peer] : peers_) {
-    Link& link = links_.at(owner);
+  for (Owner owner = kFirstPeer; owner < links_.size(); ++owner) {
+    Link& link = links_[owner];
+    if (link.peer == nullptr) continue;
+    Peer& peer = *link.peer;
     if (is_alive(link)) {
       link.silence_ms = 0;
       peer.state = now_ms - peer.complete_until_ms < kMaxFeedLagMs ? PeerState::kCurrent : PeerState::kStale;
@@ -108,33 +112,36 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
       if (peer.state == PeerState::kExpired) table_.request_removal(owner);
     }
   }
-  if (relay_queue_ != nullptr) update_requests();
+  if (relay_queue_ != nullptr) update_requests(now_ms);
 }
 
 int64_t FeedSubscriber::get_complete_until_ms(int64_t now_ms) const {
-  for (const auto& [owner, peer] : peers_) {
-    if (peer.state != PeerState::kExpired) now_ms = std::min(now_ms, peer.complete_until_ms);
+  for (const Link& link : links_) {
+    if (link.peer != nullptr && link.peer->state != PeerState::kExpired)
+      now_ms = std::min(now_ms, link.peer->complete_until_ms);
   }
   return now_ms;
 }
 
 int64_t FeedSubscriber::get_current_until_ms(int64_t now_ms) const {
-  for (const auto& [owner, peer] : peers_) {
-    if (peer.state == PeerState::kCurrent) now_ms = std::min(now_ms, peer.complete_until_ms);
+  for (const Link& link : links_) {
+    if (link.peer != nullptr && link.peer->state == PeerState::kCurrent)
+      now_ms = std::min(now_ms, link.peer->complete_until_ms);
   }
   return now_ms;
 }
 
 void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
-  Link& link = links_.at(owner);
+  Link& link = links_[owner];
   const int64_t attempt_age_ms = link.attempt_time_ms ? now_ms - *link.attempt_time_ms : INT64_MAX;
   if (Connection* connection = link.connection.get()) {
     if (connection->stream.has_retired_key()) throw FeedError("the feed's key was retired");
+    if (connection->late_count > kMaxLateCount) throw FeedError("its messages arrive late");
     if (connection->has_overflowed && attempt_age_ms > kOverflowRetryMs)
-      throw FeedError(peers_.at(owner).error);
+      throw FeedError(links_[owner].peer->error);
     if (!connection->is_connected) {
       if (attempt_age_ms <= kConnectTimeoutMs) return;
-      peers_.at(owner).has_refused = false;
+      links_[owner].peer->has_refused = false;
       throw FeedError("no answer to a TCP connection");
     }
     if (now_ms - *link.answer_time_ms >= 1000 &&
@@ -145,7 +152,7 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
     if (connection->has_snapshot &&
         now_ms - connection->mtu_time_ms >= (connection->request.is_paused ? 10'000 : 1000)) {
       connection->mtu_time_ms = now_ms;
-      uint16_t& mtu = peers_.at(owner).path_mtu;
+      uint16_t& mtu = links_[owner].peer->path_mtu;
       mtu = std::min(mtu, get_path_mtu(connection->stream.get_socket()));
     }
     return;
@@ -155,7 +162,7 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
   if (keys.empty() || attempt_age_ms < delay_ms || table_.has_pending_request(owner)) return;
   link.attempt_time_ms = now_ms;
   // A peer that is a step of a rotation away has only one of the keys.
-  link.connection = std::make_unique<Connection>(tls_, start_connection(peers_.at(owner).endpoint),
+  link.connection = std::make_unique<Connection>(tls_, start_connection(links_[owner].peer->endpoint),
                                                  keys[link.failure_count / 2 % keys.size()].fingerprint);
   poller_.watch_socket(link.connection->stream.get_socket(), EPOLLOUT, owner);
 }
@@ -178,50 +185,68 @@ void FeedSubscriber::update_groups() {
   groups_.emplace(owners);
 }
 
-void FeedSubscriber::update_requests() {
+// Lags are measured from when all input had been read, so that a delay of this thread causes no poll.
+void FeedSubscriber::update_requests(int64_t now_ms) {
   if (!groups_) update_groups();
   if (!groups_) return;
-  OwnerSet current;
-  for (const auto& [owner, peer] : peers_) {
-    const Connection* connection = links_.at(owner).connection.get();
-    current[owner] = peer.state == PeerState::kCurrent && connection != nullptr && connection->has_snapshot;
+  OwnerSet available;
+  std::vector<std::pair<int64_t, Owner>> lagging_feeds;
+  for (Owner owner = kFirstPeer; owner < links_.size(); ++owner) {
+    const Connection* connection = links_[owner].connection.get();
+    if (connection == nullptr || !connection->has_snapshot) continue;
+    const int64_t lag_ms = idle_time_ms_ - connection->checkpoint_time_ms;
+    if (!connection->request.is_paused) {
+      available[owner] = lag_ms < kMaxFeedLagMs;
+    } else if (connection->poll_time_ms) {
+      available[owner] = idle_time_ms_ - *connection->poll_time_ms < kPollLagMs;
+    } else {
+      available.set(owner);
+      if (connection->has_gap || lag_ms >= kPollLagMs) lagging_feeds.emplace_back(-lag_ms, owner);
+    }
   }
-  const RelayChoice choice = groups_->select_relays(current, relay_queue_->is_active());
+  std::ranges::sort(lagging_feeds);
+  lagging_feeds.resize(std::min(lagging_feeds.size(), groups_->get_max_polls_per_interval()));
+  OwnerSet polled;
+  for (const auto& [negative_lag_ms, owner] : lagging_feeds) polled.set(owner);
+  const RelayChoice choice = groups_->select_relays(available, relay_queue_->is_active());
   leader_time_ms_.reset();
-  if (choice.leader != kSelf) leader_time_ms_ = links_.at(choice.leader).connection->checkpoint_time_ms;
-  for (const auto& [owner, link] : links_) {
+  if (choice.leader != kSelf) leader_time_ms_ = links_[choice.leader].connection->checkpoint_time_ms;
+  for (Owner owner = kFirstPeer; owner < links_.size(); ++owner) {
     try {
-      if (link.connection && link.connection->sequence)
-        send_request(owner, choice.relayed[owner], choice.relays[owner]);
+      if (links_[owner].connection && links_[owner].connection->sequence)
+        send_request(owner, {choice.paused[owner], choice.relays[owner], polled[owner]}, now_ms);
     } catch (const std::runtime_error& error) {
       close_connection(owner, error.what());
     }
   }
 }
 
-// The lag is measured when all input had been read, so a delay of this thread resumes no feed.
-void FeedSubscriber::send_request(Owner owner, bool has_relay, bool is_relay) {
-  Connection& connection = *links_.at(owner).connection;
-  const Request& last = connection.request;
-  const bool is_paused =
-      has_relay && connection.relayed_time_ms &&
-      idle_time_ms_ - *connection.relayed_time_ms < (last.is_paused ? kMinResumeLagMs : kMaxPauseLagMs);
-  if (is_paused == last.is_paused && is_relay == last.needs_relay) return;
-  peers_.at(owner).is_relayed = is_paused;
-  connection.request = {is_paused, is_relay, *connection.sequence};
-  if (connection.stream.write_bytes(encode_request(connection.request)) == 0)
-    throw FeedError("the peer reads no request");
-  const size_t paused_keepalive_s = peers_.size() / kPausedKeepalivesPerSecond + 1;
-  set_keepalive(connection.stream.get_socket(),
-                is_paused && !is_relay ? static_cast<int>(paused_keepalive_s) : kSubscriberKeepaliveS);
+void FeedSubscriber::send_request(Owner owner, Request request, int64_t now_ms) {
+  Connection& connection = *links_[owner].connection;
+  if (request.is_poll || request.is_paused != connection.request.is_paused ||
+      request.needs_relay != connection.request.needs_relay) {
+    if (request.is_poll) connection.poll_time_ms = now_ms;
+    request.is_poll = connection.poll_time_ms.has_value();  // each request replaces the last
+    request.sequence = *connection.sequence;
+    connection.request = request;
+    links_[owner].peer->is_relayed = request.is_paused;
+    if (connection.stream.write_bytes(encode_request(request)) == 0)
+      throw FeedError("the peer reads no request");
+  }
+  // An answer normally comes before the next call.
+  const bool is_idle = request.is_idle() && connection.poll_time_ms.value_or(now_ms) == now_ms;
+  const int keepalive_s =
+      kSubscriberKeepaliveS + (is_idle ? static_cast<int>(peers_.size() / kPausedKeepalivesPerSecond) : 0);
+  if (std::exchange(connection.keepalive_s, keepalive_s) != keepalive_s)
+    set_keepalive(connection.stream.get_socket(), keepalive_s);
 }
 
 void FeedSubscriber::read_feed(Owner owner) {
-  Link& link = links_.at(owner);
+  Link& link = links_[owner];
   Connection& connection = *link.connection;
   if (!connection.is_connected) {
     const int error = take_socket_error(connection.stream.get_socket());
-    peers_.at(owner).has_refused = error == ECONNREFUSED;
+    links_[owner].peer->has_refused = error == ECONNREFUSED;
     if (error == 0 || error == ECONNREFUSED) link.answer_time_ms = read_clock_ms_();
     if (error != 0) throw FeedError(std::generic_category().message(error));
     connection.is_connected = true;
@@ -246,7 +271,7 @@ void FeedSubscriber::route_message(Owner source, Message& message, int64_t now_m
   const auto apply_to_peer = [&](Owner owner, int64_t arrival_ms) {
     std::visit([&](auto& body) { apply_message(owner, body, arrival_ms); }, message);
   };
-  Connection& input = *links_.at(source).connection;
+  Connection& input = *links_[source].connection;
   if (!input.cursor || std::holds_alternative<Position>(message) ||
       std::holds_alternative<FilterMessage>(message))
     return apply_to_peer(source, now_ms);
@@ -258,46 +283,39 @@ void FeedSubscriber::route_message(Owner source, Message& message, int64_t now_m
     if (feed == feed_owners_.end()) return;
     owner = feed->second;
   }
-  Link& link = links_.at(owner);
+  Link& link = links_[owner];
   Connection& connection = *link.connection;
   const int32_t lead = compare_sequences(position.sequence, *connection.sequence);
   if (lead > 0) {
     if (!position.is_relayed) throw FeedError("the feed skips messages");
-    connection.relayed_time_ms.reset();
+    connection.has_gap = true;
     return;
   }
-  if (lead == 0) {
-    ++*connection.sequence;
-    link.answer_time_ms = now_ms;
-    if (groups_ && groups_->is_in_own_group(owner))
-      relay_queue_->add_messages(position, input.parser.get_message_bytes(), 1, now_ms);
-    apply_to_peer(owner, std::holds_alternative<Checkpoint>(message) ? now_ms - position.delay_ms : now_ms);
-  }
-  const auto* checkpoint = std::get_if<Checkpoint>(&message);
-  if (checkpoint == nullptr) return;
-  const int64_t time_ms = checkpoint->time_ms + *connection.clock_offset_ms;
-  if (position.is_relayed) {
-    connection.relayed_time_ms = time_ms;
-    return;
-  }
+  if (lead < 0) return;
+  ++*connection.sequence;
+  link.answer_time_ms = now_ms;
+  if (groups_ && groups_->is_in_own_group(owner))
+    relay_queue_->add_messages(position, input.parser.get_message_bytes(), 1, now_ms);
+  if (!std::holds_alternative<Checkpoint>(message)) return apply_to_peer(owner, now_ms);
+  apply_to_peer(owner, now_ms - position.delay_ms);
   // Only a new connection can tell a delay from a publisher's clock that has paused with its machine.
-  connection.late_count = now_ms - time_ms > kLateDelayMs ? connection.late_count + 1 : 0;
-  if (connection.late_count > kMaxLateCount) throw FeedError("its messages arrive late");
+  const bool is_late = now_ms - position.delay_ms - connection.checkpoint_time_ms > kLateDelayMs;
+  connection.late_count = is_late ? connection.late_count + 1 : 0;
 }
 
 void FeedSubscriber::apply_message(Owner owner, const Position& position, int64_t) {
-  Connection& connection = *links_.at(owner).connection;
+  Connection& connection = *links_[owner].connection;
   if (position.is_relayed && !connection.has_snapshot)
     throw FeedError("the feed has relayed messages before the end of its snapshot");
-  if (!position.is_relayed && position.feed_id != peers_.at(owner).hello->feed_id)
+  if (!position.is_relayed && position.feed_id != links_[owner].peer->hello->feed_id)
     throw FeedError("a position message has another feed id than the hello message");
   connection.cursor = position;
   if (!connection.sequence) connection.sequence = position.sequence;
 }
 
 void FeedSubscriber::apply_message(Owner owner, const Hello& hello, int64_t now_ms) {
-  Peer& peer = peers_.at(owner);
-  Connection& connection = *links_.at(owner).connection;
+  Peer& peer = *links_[owner].peer;
+  Connection& connection = *links_[owner].connection;
   if (hello.endpoint != peer.endpoint) {
     throw FeedError(fmt::format("the feed is that of {}; name each peer by its own address, without NAT",
                                 format_endpoint(hello.endpoint)));
@@ -312,23 +330,25 @@ void FeedSubscriber::apply_message(Owner owner, const Hello& hello, int64_t now_
 }
 
 void FeedSubscriber::apply_message(Owner owner, std::vector<Claim>& claims, int64_t /*now_ms*/) {
-  Connection& connection = *links_.at(owner).connection;
+  Connection& connection = *links_[owner].connection;
   for (Claim& claim : claims) claim.open_time_ms += *connection.clock_offset_ms;
   if (table_.store_claims(owner, claims)) return;
   connection.has_overflowed = true;
-  peers_.at(owner).error = "the table has no room for its sessions; raise directory_size_mib";
+  links_[owner].peer->error = "the table has no room for its sessions; raise directory_size_mib";
 }
 
 // `now_ms` is less the time for which a relay has held the checkpoint.
 void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms) {
-  Peer& peer = peers_.at(owner);
-  Link& link = links_.at(owner);
+  Peer& peer = *links_[owner].peer;
+  Link& link = links_[owner];
   Connection& connection = *link.connection;
   // The offset may rise by 1 ms each second, which is more than two clocks drift apart.
   const int64_t elapsed_s = std::max<int64_t>(now_ms - connection.offset_time_ms, 0) / 1000;
   connection.offset_time_ms += elapsed_s * 1000;
   connection.clock_offset_ms = std::min(*connection.clock_offset_ms + elapsed_s, now_ms - checkpoint.time_ms);
   connection.checkpoint_time_ms = checkpoint.time_ms + *connection.clock_offset_ms;
+  connection.poll_time_ms.reset();
+  connection.has_gap = false;
   if (!std::exchange(connection.has_snapshot, true)) {
     table_.finish_snapshot(owner);
     link.failure_count = 0;
@@ -343,12 +363,12 @@ void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, in
 }
 
 void FeedSubscriber::close_connection(Owner owner, std::string error) {
-  Link& link = links_.at(owner);
+  Link& link = links_[owner];
   link.connection.reset();
-  std::erase_if(feed_owners_, [&](const auto& item) { return item.second == owner; });
+  absl::erase_if(feed_owners_, [&](const auto& item) { return item.second == owner; });
   ++link.failure_count;
-  peers_.at(owner).error = std::move(error);
-  peers_.at(owner).is_accepting = peers_.at(owner).has_route = peers_.at(owner).is_relayed = false;
+  links_[owner].peer->error = std::move(error);
+  links_[owner].peer->is_accepting = links_[owner].peer->has_route = links_[owner].peer->is_relayed = false;
   table_.request_snapshot(owner);
 }
 

@@ -2,10 +2,12 @@
 // its part of the TLS handshake. It uses no BPF. One thread uses it, and nothing blocks.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
 #include "base/clock.hpp"
 #include "directory/messages.hpp"
@@ -93,11 +95,14 @@ class FeedSubscriber {
     std::optional<Position> cursor;          // of its next message, which may be another peer's
     std::optional<uint32_t> sequence;        // of this peer's next message to apply
     int64_t checkpoint_time_ms = 0;          // of the last one, on this node's clock
-    std::optional<int64_t> relayed_time_ms;  // the same for the last from a relay, unless a gap followed
-    Request request;                         // the last that was sent
-    int64_t mtu_time_ms = 0;                 // when the path's MTU was last read
+    bool has_gap = false;                    // a relay has skipped messages since then
+    std::optional<int64_t> poll_time_ms;     // of a poll that no checkpoint has followed
+    int keepalive_s = kSubscriberKeepaliveS;
+    Request request;          // the last that was sent
+    int64_t mtu_time_ms = 0;  // when the path's MTU was last read
   };
   struct Link {
+    Peer* peer = nullptr;  // in peers_; null if the owner is unused
     std::unique_ptr<Connection> connection;
     std::optional<int64_t> attempt_time_ms;
     uint32_t failure_count = 0;  // since the last snapshot
@@ -107,8 +112,8 @@ class FeedSubscriber {
 
   void maintain_connection(Owner owner, int64_t now_ms);
   void update_groups();
-  void update_requests();
-  void send_request(Owner owner, bool has_relay, bool is_relay);
+  void update_requests(int64_t now_ms);
+  void send_request(Owner owner, Request request, int64_t now_ms);
   void read_feed(Owner owner);
   void route_message(Owner source, Message& message, int64_t now_ms);
   void apply_message(Owner owner, const Position& position, int64_t now_ms);
@@ -127,10 +132,11 @@ class FeedSubscriber {
   Poller poller_;
   int64_t owner_timeout_ms_ = INT64_MAX;
   std::map<Owner, Peer> peers_;
-  std::map<Owner, Link> links_;
+  // By owner. Walking a tree of hundreds for each message took a fifth of the thread's time.
+  std::vector<Link> links_;
   std::optional<int64_t> maintenance_time_ms_;
   int64_t request_time_ms_ = 0;
-  std::unordered_map<uint64_t, Owner> feed_owners_;  // by feed id, for the connections that have a snapshot
+  absl::flat_hash_map<uint64_t, Owner> feed_owners_;  // by feed id, for the connections that have a snapshot
   RelayQueue* relay_queue_ = nullptr;
   std::optional<Endpoint> own_endpoint_;
   std::optional<RelayGroups> groups_;  // nothing until this server's address is known

@@ -15,7 +15,8 @@ namespace syntick::directory {
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context, "X25519") != 1) {
     throw std::runtime_error("OpenSSL failed to set up TLS 1.3 for the session directory");
   }
   SSL_CTX_set_num_tickets(context, 0);
@@ -56,11 +57,15 @@ TlsStream::TlsStream(const TlsContext& context, FileDescriptor socket, std::opti
     : context_(context),
       socket_(std::move(socket)),
       fingerprint_(offered_key),
-      connection_(SSL_new(context.context_.get()), SSL_free) {
+      connection_(nullptr, SSL_free) {}
+
+// Not in the constructor, because most attempts at a missing peer end before their handshake.
+void TlsStream::create_connection() {
+  connection_.reset(SSL_new(context_.context_.get()));
   if (!connection_ || SSL_set_fd(connection_.get(), socket_.get()) != 1)
     throw FeedError("OpenSSL failed to create a connection");
   SSL_set_app_data(connection_.get(), this);
-  if (offered_key) {
+  if (fingerprint_) {
     SSL_set_verify(connection_.get(), SSL_VERIFY_PEER, nullptr);  // no certificate is trusted
     SSL_set_connect_state(connection_.get());
   } else {
@@ -69,6 +74,7 @@ TlsStream::TlsStream(const TlsContext& context, FileDescriptor socket, std::opti
 }
 
 bool TlsStream::continue_handshake() {
+  if (!connection_) create_connection();
   if (SSL_is_init_finished(connection_.get()) != 0) return true;
   ERR_clear_error();
   if (const int result = SSL_do_handshake(connection_.get()); result != 1) {

@@ -46,8 +46,8 @@ class TlsStream {
 
   // True once the handshake is complete.
   bool continue_handshake();
-  // Both return the number of bytes, which is 0 if the socket would block. A write that returned 0 must be
-  // repeated with the same bytes.
+  // Only after that. Both return the number of bytes, which is 0 if the socket would block. A write that
+  // returned 0 must be repeated with the same bytes.
   size_t read_bytes(std::span<uint8_t> buffer);
   size_t write_bytes(std::span<const uint8_t> bytes);
 
@@ -58,6 +58,7 @@ class TlsStream {
  private:
   friend class TlsContext;
 
+  void create_connection();
   unsigned copy_secret(unsigned char* output) const;
   void require_progress(int result) const;
 

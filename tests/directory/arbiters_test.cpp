@@ -31,5 +31,20 @@ TEST(Arbiters, ANewServerTakesItsShareAndMovesNoOtherSlot) {
     EXPECT_TRUE(after[index] == before[index] || after[index] == 5) << index;
 }
 
+TEST(Arbiters, AnUpdateGivesTheSameSlotsAsANewAssignment) {
+  const std::vector<Member> steps[] = {{{1, 7}, {2, 900}, {3, 31}},
+                                       {{1, 7}, {2, 900}, {3, 31}, {4, 5}},
+                                       {{1, 7}, {3, 31}, {4, 5}},
+                                       {{1, 8}, {2, 6}, {3, 32}, {4, 5}}};
+  std::vector<uint16_t> slots(kArbiterSlotCount), expected_slots(kArbiterSlotCount);
+  std::vector<Member> old_members;
+  for (const std::vector<Member>& members : steps) {
+    assign_arbiters(members, slots, old_members);
+    assign_arbiters(members, expected_slots);
+    EXPECT_EQ(slots, expected_slots);
+    old_members = members;
+  }
+}
+
 }  // namespace
 }  // namespace syntick::directory

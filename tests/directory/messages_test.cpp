@@ -57,9 +57,9 @@ TEST(MessagesTest, PositionsAndRequestsHaveTheDocumentedBytes) {
   EXPECT_THAT(std::span(stream).last(kPositionSize),
               testing::ElementsAre(6, 0, 15, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 3, 4, 1, 5, 6));
   EXPECT_EQ(std::get<Position>(parse_stream(stream, 7).back()), position);
-  EXPECT_EQ(encode_request({true, false, 0x102}), (RequestBytes{1, 0, 0, 1, 2}));
-  EXPECT_EQ(parse_request({2, 0, 0, 1, 2}), (Request{false, true, 0x102}));
-  EXPECT_THROW(parse_request({4, 0, 0, 0, 0}), FeedError);
+  EXPECT_EQ(encode_request({true, false, true, 0x102}), (RequestBytes{5, 0, 0, 1, 2}));
+  EXPECT_EQ(parse_request({2, 0, 0, 1, 2}), (Request{false, true, false, 0x102}));
+  EXPECT_THROW(parse_request({8, 0, 0, 0, 0}), FeedError);
 }
 
 TEST(MessagesTest, AMalformedOneGetsAnErrorThatNamesItsFault) {

@@ -34,7 +34,7 @@ TEST(RelayGroupsTest, EachServerSendsAndReadsMessagesByTheRootOfTheFleetsSize) {
     std::vector<uint32_t> reader_counts(count);
     for (uint32_t index = 0; index < count; ++index) {
       const RelayChoice choice = make_groups(count, index).select_relays(~OwnerSet(), false);
-      EXPECT_LE(choice.relays.count() + count - choice.relayed.count(), 3.5 * std::sqrt(count)) << count;
+      EXPECT_LE(choice.relays.count() + count - choice.paused.count(), 3.5 * std::sqrt(count)) << count;
       for (uint32_t relay = 0; relay < count; ++relay)
         reader_counts[relay] += choice.relays[kFirstPeer + relay];
     }
@@ -50,7 +50,7 @@ TEST(RelayGroupsTest, SkipsMembersThatAreNotCurrent) {
   EXPECT_EQ(choice.relays, OwnerSet().set(kFirstPeer + 1).set(kFirstPeer + 9));
   EXPECT_EQ(choice.leader, kFirstPeer + 1);
   EXPECT_EQ(groups.select_relays(current, true).relays, OwnerSet().set(kFirstPeer + 9));
-  EXPECT_TRUE(groups.select_relays({}, false).relayed.none());
+  EXPECT_TRUE(groups.select_relays({}, false).relays.none());
 }
 
 // Servers on the loopback device, with a simulated clock. Each opens one session in every interval.
@@ -139,8 +139,9 @@ class RelayedFleetTest : public testing::Test {
   }
 
   // Until the running servers have each other's sessions, and read `min_relayed_count` feeds from relays.
-  void run_until_settled(uint32_t min_relayed_count) {
+  void run_until_settled(uint32_t min_relayed_count, int64_t max_lag_ms = 250) {
     const int64_t start_ms = now_ms;
+    int settled_count = 0;  // of intervals in a row; a polled feed lags further in some
     for (int count = 0; count < 5000 && !HasFailure(); ++count) {
       run_interval();
       uint32_t relayed_count = 0;
@@ -150,10 +151,11 @@ class RelayedFleetTest : public testing::Test {
           if (reader.is_stopped || std::ranges::find(servers, peer.endpoint, &Server::endpoint)->is_stopped)
             continue;
           relayed_count += peer.is_relayed;
-          is_current &= peer.complete_until_ms > std::max(start_ms + 2000, now_ms - 300);
+          is_current &= peer.complete_until_ms > std::max(start_ms + 2000, now_ms - max_lag_ms);
         }
       }
-      if (is_current && relayed_count >= min_relayed_count) return;
+      settled_count = is_current && relayed_count >= min_relayed_count ? settled_count + 1 : 0;
+      if (settled_count == 10) return;
     }
     FAIL() << "the feeds have not settled";
   }
@@ -195,7 +197,7 @@ TEST_F(RelayedFleetTest, AReaderThatHasMissedMoreThanThePublisherKeepsGetsASnaps
 
 TEST_F(RelayedFleetTest, ServersWithDifferentListsReadEveryFeed) {
   for (uint32_t index = 0; index < kServerCount; ++index) set_peers(servers[index], index % 4);
-  run_until_settled(1);
+  run_until_settled(1, 600);
 }
 
 TEST_F(RelayedFleetTest, NoClaimIsSkippedWhileServersStopAndRestart) {
