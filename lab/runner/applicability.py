@@ -59,9 +59,6 @@ def adapt_scenario(original: Scenario, machine_count: int = 1) -> tuple[Scenario
             notes.append(f"{event.format_label()} at {event.at_s:g} s: {reason}")
         else:
             scenario.event.append(event)
-    if machine_count > 1 and scenario.has_peers():
-        notes.append("fleet.peers: no network joins the servers of different machines")
-        scenario.fleet.peers = False
     if scenario.fleet.max_connections:
         criterion_reasons["min_refused_attempts"] = "a full Linux server answers the SYN, and then resets"
     if scenario.fleet.max_source_connection_rate and scenario.is_in_kernel("filter"):

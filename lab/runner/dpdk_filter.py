@@ -5,17 +5,19 @@ import contextlib
 import dataclasses
 import json
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
+from harness.admin import parse_endpoint
 from harness.host import get_binary
 from harness.namespace import Namespace
-from harness.processes import Message
 from harness.supervisor import Process, Supervisor, format_options
 from harness.testbed import Testbed
 from runner.admin_relay import AdminRelay
 from runner.clock import NodeClock, RunClock
 from runner.keyrings import KeyringSource
 from runner.linux_node import NODE_MAC
+from runner.memif_schedule import list_filter_paths, select_flood_share
 from runner.nodes import Node
 from runner.pinning import DpdkCpus
 from runner.placement import Machine, NodePlacement
@@ -93,22 +95,26 @@ class MemifGateway:
         # The output directory's path may be too long for a socket.
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
         scenario = self._record.settings.scenario
-        floods = [flood for flood in scenario.flood if scenario.is_memif_flood(flood)]
+        self._filter_indexes = [node.index for node in filters]
+        floods = select_flood_share(scenario, set(self._filter_indexes))
         (directory / "plan.json").write_text(
             json.dumps(make_document(dataclasses.replace(scenario, flood=floods)))
         )
         for node in filters:
             node.socket_path = directory / node.name
+        share = len(filters) / scenario.fleet.filters
         options = {
             "plan": directory / "plan.json",
             "socket": [node.socket_path for node in filters],
             "listen-address": self._machine.address,
+            "port": [parse_endpoint(node.tunnel_endpoint)[1] for node in filters],
+            "client-host": self._record.settings.inventory.list_client_hosts(),
             "filter-workers": self._machine.filter_workers,
             "flow-rules": str(scenario.lab.flow_rules).lower(),
             "workers": self._machine.memif_workers,
             "cpu": self._cpus.gateway,
             "round-interval-us": scenario.lab.router_round_us,
-            "max-server-flood-rate": scenario.lab.max_server_flood_pps,
+            "max-server-flood-rate": max(1, scenario.lab.max_server_flood_pps * share),
             "packets-per-datagram": scenario.lab.packets_per_datagram,
             "bundle-size": scenario.lab.bundle_size,
             "datagrams-per-send": scenario.lab.datagrams_per_send,
@@ -118,11 +124,26 @@ class MemifGateway:
         for node, endpoint in zip(filters, (await self.process.wait_for_event("listening"))["tunnels"]):
             node.tunnel_endpoint = endpoint
 
-    def start_flood(self, edge_endpoint: str) -> None:
+    def start_flood(self, edge_endpoint: str | None) -> None:
+        """Without a router on this machine, the flood that no filter takes is undelivered."""
         self.process.send_command("start", monotonic_ns=self._clock.start_monotonic_ns, edge=edge_endpoint)
 
-    def follow_path(self, event: Message) -> None:
-        self.process.send_command("path", filter=event["filter"], is_in_path=event["is_in_path"])
+    def set_in_path(self, filter_index: int, is_in_path: bool) -> None:
+        if filter_index in self._filter_indexes:
+            position = self._filter_indexes.index(filter_index)
+            self.process.send_command("path", filter=position, is_in_path=is_in_path)
+
+    async def follow_events(self, handle_path_change: Callable[[int, bool], None]) -> None:
+        """For a machine without a router."""
+        self.start_flood(None)
+        previous_path: set[int] = set()
+        for time_s, path in list_filter_paths(self._record.settings.scenario).items():
+            if time_s:
+                await self._clock.sleep_until(time_s)
+            for index in path ^ previous_path:
+                handle_path_change(index, index in path)
+                self.set_in_path(index, index in path)
+            previous_path = path
 
     async def take_sample(self) -> None:
         async with self._stats_lock:

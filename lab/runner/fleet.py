@@ -83,9 +83,11 @@ class LocalFleet:
 
     async def start(self, resources: contextlib.ExitStack) -> None:
         """Returns once the nodes of every machine are ready. Linux hosts end with `resources`."""
-        if self._scenario.has_peers():
+        if self._scenario.has_peers() and self.nodes:
             node_count = self._scenario.fleet.servers + self._scenario.fleet.filters
             self._peer_network = PeerNetwork(resources.enter_context(Testbed()), node_count)
+            if len(self.nodes) < node_count:
+                await self._peer_network.start_trunk(self._supervisor, self._record.settings, self._machine)
         # One at a time, because each takes the lock that all network configuration on this machine waits for.
         for node in self.linux_nodes:
             await node.start_host(self._supervisor, resources)
@@ -104,7 +106,7 @@ class LocalFleet:
         if self.old_secret_filter:
             await self.old_secret_filter.start(self._supervisor, "old_secret_filter")
             endpoints.append(self.old_secret_filter.admin_endpoint)
-        deadline = max(time.time() + START_TIMEOUT_S, self._clock.start_time)
+        deadline = max(time.time() + START_TIMEOUT_S + len(self.linux_nodes) / 4, self._clock.start_time)
         for endpoint in endpoints:
             while reason := _find_problem(await fetch_status_async(endpoint)):
                 if time.time() > deadline:

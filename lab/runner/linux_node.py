@@ -170,9 +170,7 @@ class LinuxNode(Node):
             "listen": self.tunnel_endpoint,
             "namespace": self._link.path,
             "interface": GENERATOR_INTERFACE,
-            "client-host": [
-                item.address for item in self._inventory.machine for _ in range(item.client_workers)
-            ],
+            "client-host": self._inventory.list_client_hosts(),
             "workers": self._queue_count,
             "flush-interval-us": max(settings.router_round_us, server_round_us or 0),
             "packets-per-datagram": settings.packets_per_datagram,

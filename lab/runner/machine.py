@@ -134,6 +134,8 @@ class MachineRun:
             monitor_task = tasks.create_task(monitor.run())
             phase_task = tasks.create_task(monitor.sample_phases())
             announcements_task = tasks.create_task(timeline.announcements.run())
+            if fleet.memif_gateway and not self._machine.client_workers:
+                tasks.create_task(fleet.memif_gateway.follow_events(move_spare))
             await timeline.run()
             await traffic.wait_until_finished()
             await clock.sleep_until(self._scenario.duration_s)

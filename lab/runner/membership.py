@@ -35,9 +35,11 @@ class Accepts:
 
 def list_intervals(scenario: Scenario) -> Iterator[Interval]:
     events = scenario.list_membership_events()
+    destructions = [event for event in scenario.event if event.action == "destroy"]
     for position, event in enumerate(events):
         for node in event.get_nodes():
             end_times_s = [other.at_s for other in events[position + 1:] if node in other.get_nodes()]
+            end_times_s += [other.at_s for other in destructions if node in other.get_nodes()]
             share_end_s = event.at_s + SHARE_END_S if event.action == "insert" else math.inf
             end_s = min(scenario.duration_s, share_end_s, *end_times_s)
             if event.at_s + SETTLING_TIME_S < end_s - SAMPLE_LEAD_S:

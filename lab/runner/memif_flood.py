@@ -62,7 +62,7 @@ def _compute_answered_share(results: Results) -> float | None:
     unprotected = list_unprotected_intervals(results)
     pairs = [
         (earlier.counters, later.counters)
-        for earlier, later in itertools.pairwise(results.machines[0].memif_samples)
+        for earlier, later in itertools.pairwise(results.memif_samples)
         if not any(earlier.time_s < end_s and start_s < later.time_s for start_s, end_s in unprotected)
     ]
     answered, offered = (
@@ -79,7 +79,7 @@ def measure_memif_flood(results: Results) -> MemifFlood | None:
     bypassed = totals["flood_unfiltered"] + totals["flood_passed"]
     sent_to_servers = count_sent_to_servers(totals)
     screened_share = compute_screened_share(totals["segments_sent"], totals["segments_passed"])
-    window_shares = _list_window_shares(results.machines[0].memif_samples)
+    window_shares = _list_window_shares(results.memif_samples)
     return MemifFlood(
         scheduled=totals["flood_scheduled"],
         offered=totals["flood_offered"],

@@ -1,10 +1,20 @@
-"""The switch that carries the Linux servers' feeds and forwarded packets, beside the lab's router."""
+"""The switch that carries the Linux servers' feeds and forwarded packets, beside the lab's router.
+
+Each machine has one, and trunks join them.
+"""
 import ipaddress
 
+from harness.host import get_binary
 from harness.namespace import Namespace, add_veth
+from harness.supervisor import Supervisor, format_options
 from harness.testbed import Testbed
+from runner.placement import Machine
+from runner.records import RunSettings
 
 PEER_INTERFACE = "peer0"
+TRUNK_INTERFACE = "trunk"
+# Holds a snapshot's first windows for every remote subscriber.
+TRUNK_QUEUE_LENGTH = 32_767
 # Apart from the link subnets of harness/subnets.py, and large enough for any fleet.
 PEER_NETWORK = ipaddress.ip_network("198.19.224.0/19")
 
@@ -14,6 +24,7 @@ def get_peer_address(server_index: int) -> str:
 
 
 def _get_mac_address(server_index: int) -> str:
+    """The same as in lab/src/peer_trunk/peer_trunk.cpp."""
     return f"02:02:00:00:{server_index >> 8:02x}:{server_index & 0xFF:02x}"
 
 
@@ -38,6 +49,27 @@ class PeerNetwork:
             f"dev {PEER_INTERFACE}" for index in range(self._server_count)
         ))
         self._switch.run_ip(f"link set server{server_index} master switch")
+
+    async def start_trunk(self, supervisor: Supervisor, settings: RunSettings, machine: Machine) -> None:
+        machines, lab = settings.inventory.machine, settings.scenario.lab
+        options = {
+            "listen": machine.get_trunk_endpoint(),
+            "namespace": self._switch.path,
+            "interface": TRUNK_INTERFACE,
+            "first-node": get_peer_address(0),
+            "trunk": [
+                *(item.get_trunk_endpoint() for item in machines for _ in range(item.servers)),
+                *(item.get_trunk_endpoint() for item in machines for _ in range(item.filters)),
+            ],
+            "flush-interval-us": lab.trunk_round_us,
+            "packets-per-datagram": lab.packets_per_datagram,
+            "bundle-size": lab.bundle_size,
+            "datagrams-per-send": lab.datagrams_per_send,
+        }
+        command = [get_binary("syntick-lab"), "peer-trunk", *format_options(options)]
+        process = await supervisor.start_process("peer-trunk", "peer-trunk", command)
+        await process.wait_for_event("listening")
+        self._switch.run_ip(f"link set {TRUNK_INTERFACE} txqueuelen {TRUNK_QUEUE_LENGTH} master switch up")
 
     def set_partitioned(self, server_indexes: list[int], is_partitioned: bool) -> None:
         """By rules, because a change of a link would wait for the kernel's RTNL lock, and be late."""

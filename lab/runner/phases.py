@@ -58,7 +58,7 @@ def measure_phase(analysis: Analysis, phase: Phase) -> PhaseFigures:
     usage = measure_usage(results, math.floor(start_s), math.ceil(end_s))
 
     def compute_memif_rate(name: str) -> float:
-        return float(compute_counter_rates(results.machines[0].memif_samples, name, edges_s)[0])
+        return float(compute_counter_rates(results.memif_samples, name, edges_s)[0])
 
     return PhaseFigures(
         phase.name,

@@ -29,6 +29,10 @@ class Machine:
     def get_node_count(self, role: Role) -> int:
         return self.servers if role == "server" else self.filters
 
+    def get_trunk_endpoint(self) -> str:
+        """Its port follows the nodes'."""
+        return self.format_endpoint((self.base_port or 0) + 2 * (self.servers + self.filters))
+
     def format_endpoint(self, port: int) -> str:
         return f"[{self.address}]:{port}" if ":" in self.address else f"{self.address}:{port}"
 
@@ -36,6 +40,10 @@ class Machine:
 @dataclass
 class Inventory:
     machine: Annotated[list[Machine], NOT_EMPTY]
+
+    def list_client_hosts(self) -> list[str]:
+        """The address of each client shard."""
+        return [item.address for item in self.machine for _ in range(item.client_workers)]
 
 
 @dataclass(frozen=True)
@@ -100,9 +108,9 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
             ipaddress.ip_address(machine.address)
         except ValueError as error:
             raise InputError(f"machine {machine.name}: {error}") from error
-        port_count = 2 * (machine.servers + machine.filters)
+        port_count = 2 * (machine.servers + machine.filters) + 1
         require(
-            not port_count or (machine.base_port and machine.base_port + port_count <= 65536),
+            port_count == 1 or (machine.base_port and machine.base_port + port_count <= 65536),
             f"machine {machine.name} needs a base_port that starts a range of {port_count} ports",
         )
     for role in ROLES:
@@ -111,10 +119,15 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
         require(
             placed_count == expected_count, f"{placed_count} {role}s, but the scenario has {expected_count}"
         )
-    require(scenario.lab.filters != "dpdk", "--filters dpdk needs a single machine")
+    for machine in machines:
+        require(
+            bool(machine.memif_workers) == (scenario.lab.filters == "dpdk" and machine.filters > 0),
+            f"machine {machine.name} needs memif_workers if it has DPDK filters, and only then",
+        )
     require(any(machine.client_workers for machine in machines), "no machine has client_workers")
     require(
-        not scenario.list_forged_floods() or any(machine.flood_workers for machine in machines),
+        all(map(scenario.is_memif_flood, scenario.list_forged_floods()))
+        or any(machine.flood_workers for machine in machines),
         "no machine has flood_workers",
     )
     for machine in machines:

@@ -55,6 +55,22 @@ class Results:
                 indexes += (connections["kind"] == Kind.PROBE) & (connections["index"] == entry_index)
         return indexes % server_count
 
+    @functools.cached_property
+    def memif_samples(self) -> list[CounterSample]:
+        """The sum over the memif gateways, at the times of the one with the most samples."""
+        sample_lists = sorted((machine.memif_samples for machine in self.machines), key=len, reverse=True)
+        merged = [CounterSample(sample.time_s, dict(sample.counters)) for sample in sample_lists[0]]
+        for samples in filter(None, sample_lists[1:]):
+            for name in samples[-1].counters:
+                values = numpy.interp(
+                    [sample.time_s for sample in merged],
+                    [sample.time_s for sample in samples],
+                    [sample.counters.get(name, 0) for sample in samples],
+                )
+                for sample, value in zip(merged, values):
+                    sample.counters[name] = sample.counters.get(name, 0) + float(value)
+        return merged
+
     def get_node_samples(self, role: Role) -> list[NodeSample]:
         return [sample for machine in self.machines for sample in machine.node_samples if sample.role == role]
 

@@ -225,6 +225,7 @@ class LabSettings:
     client_workers: PositiveCount | None = None
     router_round_us: Annotated[int, Range(1, 100_000)] = 250
     server_round_us: Annotated[int, Range(1, 100_000)] | None = None
+    trunk_round_us: Annotated[int, Range(1, 100_000)] = 1000
     pin_workers: bool | None = None
     memif_workers: PositiveCount | None = None
     ring_size: Literal[256, 512, 1024, 2048, 4096, 8192, 16384] = 8192

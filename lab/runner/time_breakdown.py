@@ -90,7 +90,7 @@ def measure_time_breakdown(results: Results, is_attempt: Records, phase: Phase) 
     excess_s = numpy.sum(list(steps_s.values()), axis=0)
 
     def compute_memif_rate(name: str) -> float:
-        return float(compute_counter_rates(results.machines[0].memif_samples, name, edges_s)[0])
+        return float(compute_counter_rates(results.memif_samples, name, edges_s)[0])
 
     cores: dict[str, list[float]] = {}
     for machine in results.machines:

@@ -176,12 +176,14 @@ class Timeline:
                 await self._publish_secret(event, nodes)
 
     async def _change_membership(self, event: Event) -> None:
-        """The routers hear of a Linux server from its own announcement, and of any other from the event."""
+        """The routers hear of a live Linux server from its announcement, and otherwise from the event."""
         is_active = event.action == "insert"
         nodes = [node for node in self._fleet.linux_nodes if (node.role, node.index) in event.get_nodes()]
+        lost_indexes = {node.index for node in nodes if node.gateway.is_paused}
+        nodes = [node for node in nodes if node.index not in lost_indexes]
         await asyncio.gather(*(node.set_draining(not is_active) for node in nodes))
         for _, index in event.get_nodes():
-            if index not in self._announcing_indexes:
+            if index not in self._announcing_indexes or index in lost_indexes:
                 await self._set_server_active(index, is_active)
 
     async def _set_server_active(self, index: int, is_active: bool) -> None:

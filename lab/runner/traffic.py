@@ -132,8 +132,8 @@ class Traffic:
         machines = self._record.settings.inventory.machine
         # A filter's workers are loaded evenly if their count divides the router's number of source ports.
         filter_workers = max(machine.filter_workers for machine in machines)
-        if self._memif_gateway:
-            filter_workers = 1  # it has one socket for each filter
+        if self._scenario.lab.filters == "dpdk":
+            filter_workers = 1  # a memif gateway has one socket for each filter
         port_count = filter_workers // math.gcd(filter_workers, worker_count)
         router = await self._start_program(
             name,
@@ -216,7 +216,7 @@ class Traffic:
             self._record.path_changes.append(PathChange(time_s, event["filter"], event["is_in_path"]))
             self.handle_path_change(event["filter"], event["is_in_path"])
             if self._memif_gateway:
-                self._memif_gateway.follow_path(event)
+                self._memif_gateway.set_in_path(event["filter"], event["is_in_path"])
         elif event["event"] == "servers":
             self._record.server_groups.append(ServerGroup(time_s, event["indexes"], event["hash_seed"]))
         elif event["event"] == "stats":

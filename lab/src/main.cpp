@@ -6,6 +6,7 @@
 #include "commands/frame_flood_command.hpp"
 #include "commands/gateway_command.hpp"
 #include "commands/memif_gateway_command.hpp"
+#include "commands/peer_trunk_command.hpp"
 #include "commands/router_command.hpp"
 #include "commands/socket_clients_command.hpp"
 #include "node/daemon_command.hpp"
@@ -22,6 +23,7 @@ void add_commands(CLI::App& app) {
   add_frame_flood_command(app);
   add_gateway_command(app);
   add_memif_gateway_command(app);
+  add_peer_trunk_command(app);
   add_router_command(app);
   add_server_command(app);
   add_socket_clients_command(app);

@@ -23,7 +23,7 @@ LAB_RUN = SCENARIO_DIRECTORY.parent / "run"
 TIMEOUT_S = 600
 IS_SANITIZED = bool(os.environ.get("SYNTICK_SANITIZERS"))
 # Simulated nodes cannot pass these. tests/linux runs them.
-LINUX_SCENARIO_NAMES = ("mixed-flood", "moved-flows")
+LINUX_SCENARIO_NAMES = ("mixed-flood", "moved-flows", "target-size")
 # Sanitized binaries are too large and too slow for the long runs and the large fleets.
 SCENARIO_NAMES = (
     ["demo", "rotation-blocked"]

@@ -20,13 +20,17 @@ struct MemifGatewayFlags {
   MemifGatewayConfig config;
   std::string plan_path;
   std::string listen_address = "127.0.0.1";
+  std::vector<std::string> client_hosts;
 };
 
-void execute_memif_command(MemifGateway& gateway, const nlohmann::json& command) {
+void execute_memif_command(MemifGateway& gateway, const std::vector<std::string>& client_hosts,
+                           const nlohmann::json& command) {
   const std::string name = command.at("command");
   if (name == "start") {
-    gateway.start_flood(command.at("monotonic_ns"),
-                        parse_tunnel_target(command.at("edge").get<std::string>(), {}));
+    const nlohmann::json& edge = command.at("edge");
+    gateway.start_flood(
+        command.at("monotonic_ns"),
+        edge.is_null() ? Endpoint{} : parse_tunnel_target(edge.get<std::string>(), client_hosts));
   } else if (name == "path") {
     gateway.set_in_path(command.at("filter"), command.at("is_in_path"));
   } else if (name == "stats") {
@@ -39,8 +43,13 @@ void execute_memif_command(MemifGateway& gateway, const nlohmann::json& command)
 void run_memif_gateway(const MemifGatewayFlags& flags) {
   MemifGatewayConfig config = flags.config;
   config.tunnel.listen_address = parse_address(flags.listen_address);
-  if (!is_loopback(config.tunnel.listen_address))
-    throw InputError(fmt::format("--listen-address {} is not a loopback address", flags.listen_address));
+  if (flags.client_hosts.empty()) {
+    if (!is_loopback(config.tunnel.listen_address))
+      throw InputError(fmt::format("--listen-address {} is not a loopback address", flags.listen_address));
+    config.tunnel.client_hosts = {config.tunnel.listen_address};
+  }
+  for (const std::string& text : flags.client_hosts)
+    config.tunnel.client_hosts.push_back(parse_address(text));
   if (!config.cpus.empty() && config.cpus.size() != config.worker_count)
     throw InputError(
         fmt::format("--cpu occurs {} times; expected {}", config.cpus.size(), config.worker_count));
@@ -51,7 +60,8 @@ void run_memif_gateway(const MemifGatewayFlags& flags) {
     tunnels.push_back(format_endpoint(endpoint));
   write_event("listening", {{"tunnels", tunnels}});
   for (CommandReader reader; !reader.is_closed();) {
-    if (const auto command = reader.read_command(kAcceptInterval)) execute_memif_command(gateway, *command);
+    if (const auto command = reader.read_command(kAcceptInterval))
+      execute_memif_command(gateway, flags.client_hosts, *command);
     gateway.accept_filters();
   }
 }
@@ -69,7 +79,9 @@ void add_memif_gateway_command(CLI::App& app) {
       ->required()
       ->expected(1, kMaxFilters);
   command.add_option("--listen-address", flags->listen_address,
-                     "Loopback address of the tunnels and routers");
+                     "Address of the tunnels; a loopback one without --client-host");
+  command.add_option("--port", config.tunnel.ports, "Port of the next filter's tunnel");
+  command.add_option("--client-host", flags->client_hosts, "Machine of the next client shard");
   command.add_option("--filter-workers", config.layout.worker_count, "Workers of each filter")
       ->check(CLI::Range(1, 127));
   command.add_option("--flow-rules", config.layout.is_steered,

@@ -1,11 +1,13 @@
 // syntick-lab memif-gateway --plan FILE --socket PATH... --filter-workers N [--flow-rules BOOL]
 //                           [--workers N] [--cpu N]... [--listen-address ADDR] [--max-server-flood-rate N]
+//                           [--port N]... [--client-host ADDR]...
 //
 // Connects DPDK filters to the routers' tunnel by memif, and sends the plan's floods into their rings. The
-// floods end with the plan, and the process with stdin. All tunnel peers are on the loopback address.
+// floods end with the plan, and the process with stdin. Give --client-host as for `gateway`. Without it, all
+// tunnel peers are on the loopback address.
 //
 // Commands:
-//   {"command":"start","monotonic_ns":N,"edge":"ADDR:PORT"}   the edge gets the flood that crosses no filter
+//   {"command":"start","monotonic_ns":N,"edge":"ADDR:PORT"}   the edge, or null, gets the unfiltered flood
 //   {"command":"path","filter":INDEX,"is_in_path":BOOL}       as the router's event
 //   {"command":"stats"}
 // Events:

@@ -1,17 +1,26 @@
 #include "frames/interface_guard.hpp"
 
+#include <fcntl.h>
 #include <ifaddrs.h>
+#include <sched.h>
 
 #include <cstring>
 #include <memory>
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "base/file_descriptor.hpp"
 #include "base/link.hpp"
 #include "base/system_call.hpp"
 #include "model/lab_addresses.hpp"
 
 namespace syntick::lab {
+
+void enter_network_namespace(const std::string& path) {
+  const FileDescriptor file(
+      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open {}", path));
+  check_system_call(setns(file.get(), CLONE_NEWNET), "cannot enter the network namespace {}", path);
+}
 
 void require_lab_namespace() {
   ifaddrs* entries = nullptr;

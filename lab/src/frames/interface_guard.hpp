@@ -4,6 +4,8 @@
 
 namespace syntick::lab {
 
+// Moves the calling thread. Throws std::system_error.
+void enter_network_namespace(const std::string& path);
 // Throws InputError unless every address in this network namespace is a lab, loopback or IPv6 link-local one.
 void require_lab_namespace();
 

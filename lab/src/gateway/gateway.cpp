@@ -1,8 +1,6 @@
 #include "gateway/gateway.hpp"
 
 #include <bpf/bpf.h>
-#include <fcntl.h>
-#include <sched.h>
 
 #include "base/system_call.hpp"
 #include "frames/interface_guard.hpp"
@@ -12,15 +10,6 @@ std::span<const uint8_t> get_gateway_bpf_object();
 }
 
 namespace syntick::lab {
-namespace {
-
-void enter_network_namespace(const std::string& path) {
-  const FileDescriptor file(
-      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open {}", path));
-  check_system_call(setns(file.get(), CLONE_NEWNET), "cannot enter the network namespace {}", path);
-}
-
-}  // namespace
 
 Gateway::Gateway(const GatewayConfig& config)
     : options_(config.forwarding),

@@ -50,11 +50,12 @@ TunnelWorker::TunnelWorker(const TunnelOptions& options, const FilterLinks& filt
     : filters_(filters),
       send_tasks_(send_tasks),
       receive_tasks_(receive_tasks),
-      routers_({options.listen_address}),
-      edge_tunnel_(options),
+      routers_(options.client_hosts),
+      edge_tunnel_(options, 0),
       probe_segment_(make_probe_segment(population.get_plan().service_endpoints.at(0))),
       random_(make_random(population.get_plan(), RandomStream::kFlood, kUnfilteredRandomIndex)) {
-  for (size_t index = 0; index < filters.links.size(); ++index) tunnels_.emplace_back(options);
+  for (size_t index = 0; index < filters.links.size(); ++index)
+    tunnels_.emplace_back(options, index < options.ports.size() ? options.ports[index] : 0);
   const std::vector<FloodPlan>& floods = population.get_plan().floods;
   for (uint32_t index = 0; index < floods.size(); ++index) {
     const double share =
@@ -73,7 +74,7 @@ void TunnelWorker::run_round(double time_s, const Endpoint& edge) {
       if (reader.is_drained()) break;
     }
   }
-  if (time_s >= 0) send_unfiltered_flood(time_s, edge);
+  if (time_s >= 0 && edge.port != 0) send_unfiltered_flood(time_s, edge);
   for (ReceiveTask& task : receive_tasks_) {
     FrameQueue& queue = task.get_output();
     queue.pop_frames(queue.get_size(), [&](const FrameQueue::Frame& frame) { send_to_router(frame); });

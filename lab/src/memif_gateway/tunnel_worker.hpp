@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "gateway/router_table.hpp"
 #include "gateway/router_writer.hpp"
@@ -12,6 +13,8 @@ namespace syntick::lab {
 
 struct TunnelOptions {
   Address listen_address{};
+  std::vector<uint16_t> ports;        // by filter; any free one for the others
+  std::vector<Address> client_hosts;  // see RouterTable
   DatagramFormat format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
   double max_server_flood_rate = 100'000;
@@ -23,7 +26,8 @@ class TunnelWorker {
   TunnelWorker(const TunnelOptions& options, const FilterLinks& filters, const Population& population,
                std::deque<SendTask>& send_tasks, std::deque<ReceiveTask>& receive_tasks);
 
-  // `edge` is the router's socket for the flood that crosses no filter, and must be set if `time_s` >= 0.
+  // `edge` is the router's socket for the flood that crosses no filter, or has port 0. It is read if `time_s`
+  // >= 0.
   void run_round(double time_s, const Endpoint& edge);
 
   // Any thread may call these.
@@ -33,8 +37,9 @@ class TunnelWorker {
 
  private:
   struct Tunnel {
-    explicit Tunnel(const TunnelOptions& options)
-        : socket({options.listen_address, 0}), writer(socket, options.format, options.datagrams_per_send) {}
+    Tunnel(const TunnelOptions& options, uint16_t port)
+        : socket({options.listen_address, port}),
+          writer(socket, options.format, options.datagrams_per_send) {}
 
     UdpSocket socket;
     TunnelReader reader{socket};

@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_peer_trunk syntick_lab_gateway)
