@@ -56,6 +56,7 @@ release 0.3.0 were later deleted with their mechanism.
 ## Sessions and routes
 
 - [Sessions that survive any router](session-directory.md)
+- [Relays for the feeds](feed-relays.md)
 - [Draining and announcing from the daemon](drain-and-announcement.md)
 - [A router with only BGP, BFD and plain ECMP](plain-ecmp.md)
 - [Routes that never end a session](routing.md), superseded by [plain-ecmp](plain-ecmp.md)

@@ -1,0 +1,58 @@
+# Relays for the feeds
+
+**Problem.** Each server sent every peer a message ten times a second. With 60 real servers on one machine those 3,540 feeds took 3.5 cores, so the
+[main job](one-filter.md) ran without `peer`. At 600 servers they are 3.6 M messages/s. A message and its ACK cost 30 to 40 µs over veths, which makes
+over 100 cores (calculated), however few sessions open.
+
+## The floor
+
+Every server must store every claim: two for each connection, so 60,000/s at 30,000 connections/s. That is about 1.4 MB/s to decrypt, and one TLB miss and two cache misses for each
+claim, 100 to 150 ns in a guest. So the floor is about 0.8% of a core for each server, whatever the fleet's size. Everything else is the price of messages.
+
+## Options
+
+Only the last was built. The others' figures are calculated.
+
+| Option | Messages/s: 60; 600 servers | Verdict |
+|---|---|---|
+| Direct, every 100 ms | 35,400; 3.6 M | |
+| Every 500 ms, and at once on demand | 7,080; 719,000 | The demand is a segment without an entry, so an ACK flood or 1% of lost ACKs keeps it on. Handoffs rely on a lag under 1 s, so the interval cannot grow further. |
+| UDP, encrypted once | The same number, at a quarter of the cost | Needs its own loss repair and a new firewall rule, and is still 21 cores at 600. |
+| A grid, in which everyone relays its row to its column | 8,400; 290,000 | Even, but twice the messages of the next. |
+| A few hubs | 2,900; 60,000 | A hub sends 15 times a server's bytes, or more. |
+| **√N / 2 groups, in which every fourth member relays** | 4,800; 150,000 | Chosen. A relay sends four times the bytes, and fewer messages than before. |
+
+## Design
+
+A relay is only a cheaper way for messages that the publisher would also send. That keeps the [directory](session-directory.md)'s invariants without a new argument.
+
+- **Every pair keeps its connection,** for the hello, the snapshot, the path's MTU and the kernel's keepalives. It is paused, and costs two sockets and their TLS state.
+- **Messages are numbered,** and a reader applies only the next. Numbering whole batches would have let two paths interleave within one, and reopen a closed claim.
+- **Nobody is elected.** A server relays because somebody has asked it to. Lists that differ cost polls.
+- **A group publishes in phase** with its first member, so a relay collects for 10 ms and sends one bundle. A claim takes about 110 ms, as before, because the thread now waits on its sockets instead of
+  polling them every 20 ms. A relay states how long it held a message, or that time would pass for the clocks' offset, and a feed would seem more complete than it is.
+- **Filters read directly.** They are few, and send nothing.
+
+**The first version collapsed.** It resumed a direct feed whenever the relayed one lagged by 500 ms. With 150 servers on 5 CPUs, the start's load made all feeds lag, all resumed, and the
+N² messages kept them late: one server logged 1,903 stale feeds in three minutes, and the run never started. A lagging feed is now *polled*, with a budget of a third of a group in each interval, so no state costs more than √N.
+
+## What each change gained
+
+On the Xeon, beside other work, one run each.
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| Relays | `bench/directory/fleet`, 60 servers and 10,000 connections/s on 5 CPUs: all feed threads, in cores; an attempt's p99 | 1.73; 968 ms | 0.88; 89 ms |
+| Also polls, a sweep and a choice of slots without branches, and an inlined parser | `bench/run directory --servers 600`: a relay's thread, % of a core | 20.6, from the earlier record | 9.8 |
+| X25519 by name | A test with 132 handshakes, ms | 812 | 199 |
+| Arbiters updated, not reassigned | Share of all CPU time while 150 servers start | 10% | Not measured |
+
+I had taken a handshake for 0.3 ms. It was about 5 ms, in OpenSSL 3.0's generic code for prime curves; with a pre-shared key it did not use X25519. At 600 servers that would have been
+1,800 core-seconds for each start or rotation. Reassigning the arbiters cost a hash for each slot and member at each join, which is N³ for a fleet's start.
+
+After the relays, the thread's largest item at 600 was walking `std::map`s of peers, so the links are in a vector. TLS state is created only once a peer has answered.
+
+## Open
+
+- A start and a rotation still make N² connections and snapshots.
+- A handoff to a live peer behind a cut link is lost until that connection's keepalives fail, because the relay still delivers the peer's feed. That took 1 s, and now N / 30 + 4 s.
