@@ -1,6 +1,9 @@
 """BPF programs that stand for another product's, on the lab's devices. Each ends with its device."""
 
 import ctypes
+import os
+import pathlib
+import re
 import socket
 import struct
 
@@ -11,6 +14,7 @@ TCX_INGRESS, TCX_EGRESS, ATTACH_BEFORE = 46, 47, 8
 TCX_NEXT, TCX_PASS, TCX_DROP = -1, 0, 2
 MAX_TCX_PROGRAM_COUNT = 64
 SKB_MARK_OFFSET = 8
+MAP_NAME_OFFSET = 24  # in struct bpf_map_info
 
 libbpf = ctypes.CDLL("libbpf.so.1")
 
@@ -56,3 +60,15 @@ def detach_tcx_programs(namespace, interface):
         with namespace.enter(), open(libbpf.bpf_prog_get_fd_by_id(program_id), "rb") as program:
             index = socket.if_nametoindex(interface)
             assert libbpf.bpf_prog_detach2(program.fileno(), index, TCX_INGRESS) == 0
+
+
+def open_map(process_id, name):
+    for path in pathlib.Path(f"/proc/{process_id}/fdinfo").iterdir():
+        if match := re.search(r"map_id:\s*(\d+)", path.read_text()):
+            descriptor = libbpf.bpf_map_get_fd_by_id(int(match[1]))
+            info = ctypes.create_string_buffer(MAP_NAME_OFFSET + 16)
+            libbpf.bpf_obj_get_info_by_fd(descriptor, info, ctypes.byref(ctypes.c_uint32(len(info))))
+            if info.raw[MAP_NAME_OFFSET:].rstrip(b"\0") == name:
+                return descriptor
+            os.close(descriptor)
+    raise AssertionError(f"process {process_id} has no map {name}")

@@ -1,19 +1,16 @@
 """A flood with the probes' window gets none of their exemptions."""
 
 import contextlib
-import ctypes
 import itertools
 import mmap
 import os
-import pathlib
-import re
 import signal
 import struct
 import time
 
 import pytest
 
-from support.foreign_programs import libbpf
+from support.foreign_programs import open_map
 from support.forged_packets import repeat_packets, send_packets
 from support.linux_clients import run_clients
 from support.probe_syns import generate_probe_syns, imitate_probe_syns
@@ -21,21 +18,8 @@ from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 
-MAP_NAME_OFFSET = 24  # in struct bpf_map_info
 END_OF_TIME = 2**63
 MAX_FLOOD_PAUSE_NS = 250_000_000  # two of them are kExtensionNs in overload.hpp
-
-
-def open_map(process_id, name):
-    for path in pathlib.Path(f"/proc/{process_id}/fdinfo").iterdir():
-        if match := re.search(r"map_id:\s*(\d+)", path.read_text()):
-            descriptor = libbpf.bpf_map_get_fd_by_id(int(match[1]))
-            info = ctypes.create_string_buffer(MAP_NAME_OFFSET + 16)
-            libbpf.bpf_obj_get_info_by_fd(descriptor, info, ctypes.byref(ctypes.c_uint32(len(info))))
-            if info.raw[MAP_NAME_OFFSET:].rstrip(b"\0") == name:
-                return descriptor
-            os.close(descriptor)
-    raise AssertionError(f"process {process_id} has no map {name}")
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/old_sockets.hpp"
 #include "server/bpf/completion/records.hpp"
+#include "server/bpf/syn/congestion.hpp"
 
 namespace syntick::server {
 
@@ -16,6 +17,7 @@ struct AdmissionChecks {
   const Context& context;
   const tcp_sock* listener;  // null if the tuple is in use
   bool is_half_open = false;
+  Load load = Load::kNormal;  // set by is_full()
 
   SYNTICK_INLINE CookieState validate_cookie() const {
     Scratch& scratch = *context.scratch;
@@ -39,7 +41,11 @@ struct AdmissionChecks {
       return is_bare_ack(scratch.segment) && is_recorded_completion(kAttempted);
     return scratch.stage == Stage::kResubmit && is_aborted(scratch.segment) && record_completion(kOpened);
   }
-  SYNTICK_INLINE bool is_full() const { return listener != nullptr && are_accept_queues_full(listener); }
+  SYNTICK_INLINE bool is_full() {
+    if (listener == nullptr) return false;
+    load = detect_congestion(*context.scratch, listener);
+    return are_accept_queues_full(listener, get_completion_queue_limit(load, *context.scratch));
+  }
 };
 
 // Resets the client. The record keeps a retransmission from opening the connection after all. Linux's own RST
@@ -95,6 +101,10 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
                          socket->state == BPF_TCP_NEW_SYN_RECV};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
+  if (reason == Reason::kServerFull && can_wait_for_data(checks.load, scratch)) {
+    context.count_packet(Reason::kServerFull);
+    return kDrop;
+  }
   if (reason == Reason::kOutsideWindow && is_shifted_flow(packet)) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;

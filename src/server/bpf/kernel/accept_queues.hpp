@@ -7,7 +7,7 @@ namespace syntick::server {
 
 // The application may have accepted some connections since the queue was full.
 SYNTICK_INLINE bool is_half_full(const tcp_sock* listener) {
-  return get_accept_queue_length(listener) > get_backlog(listener) / 2;
+  return is_accept_queue_above(listener, kWholeQueue / 2);
 }
 
 // TCP selects from a SO_REUSEPORT group again, and for a wildcard address with another hash than a lookup, so
@@ -29,10 +29,11 @@ SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
       listener, [](const tcp_sock* member) __attribute__((always_inline)) { return is_half_full(member); });
 }
 
-SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address) {
+SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address, uint32_t limit) {
   return is_true_of_any_member(SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address)),
-                               [](const tcp_sock* member)
-                                   __attribute__((always_inline)) { return !is_accept_queue_full(member); });
+                               [limit](const tcp_sock* member) __attribute__((always_inline)) {
+                                 return !is_accept_queue_above(member, limit);
+                               });
 }
 
 // A lookup has no packet, so it ignores the program that selects TCP's member.
@@ -41,14 +42,14 @@ SYNTICK_INLINE bool has_selector(const tcp_sock* listener) {
   return group != nullptr && SYNTICK_READ_KERNEL(group->prog) != nullptr;
 }
 
-// True if every member that TCP may select is full.
-SYNTICK_INLINE bool are_accept_queues_full(const tcp_sock* listener) {
-  if (!is_accept_queue_full(listener)) return false;
+// True if every member that TCP may select is beyond `limit`, as for is_accept_queue_above().
+SYNTICK_INLINE bool are_accept_queues_full(const tcp_sock* listener, uint32_t limit = kWholeQueue) {
+  if (!is_accept_queue_above(listener, limit)) return false;
   if (SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_rcv_saddr) != 0 &&
       !has_selector(listener))
     return true;
   // The verifier takes the copy for a number.
-  return !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)));
+  return !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)), limit);
 }
 
 }  // namespace syntick::server

@@ -119,9 +119,11 @@ SYNTICK_INLINE uint32_t get_accept_queue_length(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_ack_backlog);
 }
 
-// Linux accepts one connection beyond the backlog.
-SYNTICK_INLINE bool is_accept_queue_full(const tcp_sock* listener) {
-  return get_accept_queue_length(listener) > get_backlog(listener);
+inline constexpr uint32_t kWholeQueue = 8;
+
+// `limit` is in eighths of the backlog. Linux accepts one connection beyond kWholeQueue.
+SYNTICK_INLINE bool is_accept_queue_above(const tcp_sock* listener, uint32_t limit) {
+  return get_accept_queue_length(listener) > uint64_t{get_backlog(listener)} * limit / kWholeQueue;
 }
 
 SYNTICK_INLINE uint32_t get_half_open_count(const tcp_sock* listener) {

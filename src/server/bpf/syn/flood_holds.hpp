@@ -57,13 +57,25 @@ SYNTICK_INLINE bool has_many_stale_handshakes(const tcp_sock* listener) {
   return get_half_open_count(listener) > get_young_count(listener) + get_backlog(listener) / 4;
 }
 
+// Of all CPUs. `kind` is a TrafficKind.
+SYNTICK_BPF_FUNCTION uint64_t sum_traffic_counts(uint32_t service_index, uint32_t kind) {
+  constexpr uint32_t kMaxCpuCount = 1024;
+  if (service_index >= kMaxServices || kind >= kTrafficKindCount) return 0;
+  uint64_t sum = 0;
+  for (uint32_t cpu = 0; cpu < kMaxCpuCount; ++cpu) {
+    const CpuCounts* cpu_counts = find_value(counts, uint32_t{cpu});
+    if (cpu_counts == nullptr) break;
+    sum += cpu_counts->traffic.counts[service_index][kind];
+  }
+  return sum;
+}
+
 // Starts the hold of the current packet's service if `is_onset`. If a sample is due, extends the hold while
 // the service's SYNs outnumber its completed handshakes.
 SYNTICK_BPF_FUNCTION int update_flood_hold(int is_onset) {
   constexpr uint32_t kSampleIntervalMs = 500;
   constexpr int64_t kMinExcessSynRate = 50;
   constexpr int64_t kMinExcessPercent = 10;
-  constexpr uint32_t kMaxCpuCount = 1024;
 
   const Context context;
   const uint8_t service_index = context.scratch->service_index;
@@ -81,15 +93,12 @@ SYNTICK_BPF_FUNCTION int update_flood_hold(int is_onset) {
   // Not from `now`: only a SYN takes a sample, so the flood may have ended long ago.
   const uint64_t end_time = due_time + convert_to_jiffies(context, kFloodHoldMs);
 
-  auto syn_count = -static_cast<int64_t>(hold->syn_count);
-  auto handshake_count = -static_cast<int64_t>(hold->handshake_count);
-  for (uint32_t cpu = 0; cpu < kMaxCpuCount; ++cpu) {
-    CpuCounts* cpu_counts = find_value(counts, uint32_t{cpu});
-    if (cpu_counts == nullptr) break;
-    syn_count += static_cast<int64_t>(cpu_counts->traffic.get_count(service_index, TrafficKind::kSyn));
-    handshake_count +=
-        static_cast<int64_t>(cpu_counts->traffic.get_count(service_index, TrafficKind::kHandshake));
-  }
+  const auto count_since = [&](TrafficKind kind, uint64_t previous_count) __attribute__((always_inline)) {
+    return static_cast<int64_t>(sum_traffic_counts(service_index, static_cast<uint32_t>(kind)) -
+                                previous_count);
+  };
+  const int64_t syn_count = count_since(TrafficKind::kSyn, hold->syn_count);
+  const int64_t handshake_count = count_since(TrafficKind::kHandshake, hold->handshake_count);
   hold->syn_count += syn_count;
   hold->handshake_count += handshake_count;
   const int64_t excess_count = syn_count - handshake_count - static_cast<int64_t>(hold->probe_count);

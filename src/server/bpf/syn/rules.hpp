@@ -7,7 +7,7 @@
 #include "server/bpf/packet/floods.hpp"
 #include "server/bpf/packet/leased_keys.hpp"
 #include "server/bpf/packet/routes.hpp"
-#include "server/bpf/syn/flood_holds.hpp"
+#include "server/bpf/syn/congestion.hpp"
 
 namespace syntick::server {
 
@@ -21,7 +21,8 @@ SYNTICK_INLINE bool has_ipsec_policy(const tcp_sock* listener) {
 SYNTICK_BPF_FUNCTION int can_replace_handshake(uint64_t listener_address) {
   const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
   return SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_bound_dev_if) == 0 &&
-         !is_accept_queue_full(listener) && !has_ipsec_policy(listener) && can_take_cookies(listener);
+         !is_accept_queue_above(listener, kWholeQueue) && !has_ipsec_policy(listener) &&
+         can_take_cookies(listener);
 }
 
 // A forged SYN may have left a half-open connection on a client's tuple. Linux would send that client only a
@@ -44,12 +45,14 @@ SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Po
     return is_closed && policy == Policy::kIssueAlways ? SynAction::kAnswer : SynAction::kLeaveToSocket;
   }
   const tcp_sock* listener = get_full_socket(socket);
-  if (policy < Policy::kIssueUnderFlood || listener == nullptr ||
-      (policy == Policy::kIssueUnderFlood && !detect_flood(scratch, listener)) ||
+  if (policy < Policy::kIssueUnderFlood || listener == nullptr) return SynAction::kLeaveToListener;
+  const Load load = detect_congestion(scratch, listener);
+  if ((policy == Policy::kIssueUnderFlood && !detect_flood(scratch, listener) && load == Load::kNormal) ||
       !can_take_cookies(listener) || has_ipsec_policy(listener)) {
     return SynAction::kLeaveToListener;
   }
-  return are_accept_queues_full(listener) ? SynAction::kRefuse : SynAction::kAnswer;
+  const uint32_t limit = get_syn_queue_limit(load, listener);
+  return are_accept_queues_full(listener, limit) ? SynAction::kRefuse : SynAction::kAnswer;
 }
 
 SYNTICK_INLINE void record_refusal(const Context& context) {
