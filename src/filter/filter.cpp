@@ -67,19 +67,20 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   sampler_.sample_batch(packets, now_ns_);
   const bool is_selecting =
       state_->shares.is_selecting(shed_state_) && keys.count != 0 && !state_->standby.is_standing_by(now_ns_);
-  const PacketMask* refused = limiter_.find_refused_sources(packets);
-  // Only if no step below can take a reply back. A reload that comes meanwhile applies to the next batch.
-  const bool is_in_place = allows_in_place_replies_ && !is_selecting && !limiter_.is_enabled() &&
-                           !state_->shares.has_cap() && !state_->standby.is_standing_by(now_ns_);
+  limiter_.start_batch(packets);
+  // Only if no step below can pass a SYN or read it. A reload that comes meanwhile applies to the next batch.
+  const bool is_in_place = allows_in_place_replies_ && !is_selecting && !state_->shares.has_cap() &&
+                           !state_->standby.is_standing_by(now_ns_);
   if (is_in_place) {
     responder_.process_in_place(packets, keys, result_);
   } else if (is_selecting) {
-    process_selected_packets(responder_, packets, refused, keys, *state_, shed_state_, now_ns_, result_);
+    process_selected_packets(responder_, packets, limiter_.find_refused_sources(), keys, *state_, shed_state_,
+                             now_ns_, result_);
   } else {
     responder_.process_batch(packets, keys, kMaxBatchSize, result_);
   }
   shed_state_.shedder.count_packets(packet_count, result_.reply_count + result_.shed_count);
-  limiter_.limit_packets(packets, get_services(), keys, result_);
+  limiter_.limit_packets(get_services(), keys, result_);
   if (!pass_syns_on_standby(packets, is_in_place)) {
     if (!is_selecting && !is_in_place) {
       result_.limit_replies(packet_count,

@@ -40,7 +40,10 @@ class BlockedSourcesTest : public LimitsFixture {
         packets.push_back(
             {data, write_segment({.flow = {sources[index], sources[index], 1, 1}}, nullptr, data)});
       }
-      const PacketMask mask = set.find_sources(SourceBatch(packets));
+      SourceBatch batch;
+      batch.packets = packets;
+      set.prefetch_sources(batch);
+      const PacketMask mask = set.find_sources(batch);
       for (uint32_t index = 0; index < packets.size(); ++index) {
         const Address& source = sources[first + index];
         ASSERT_EQ(
@@ -113,6 +116,25 @@ TEST_F(BlockedSourcesTest, DropsSynsInEveryModeAndPassesAllElse) {
 
   updates_.store_value({});
   EXPECT_EQ(process_segment(syn), Outcome::kNoKeyring);
+}
+
+TEST_F(BlockedSourcesTest, AppliesToSynsThatTheirRepliesHaveOverwritten) {
+  // Computed words, since no SYN that may be known is overwritten.
+  for (uint64_t index = 0; index < std::size(state_->known_syns.buckets); ++index)
+    state_->insert_known_syn(index << (64 - KnownSyns::kBucketBitCount) | KnownSyns::kMaxRepeatCount);
+  filter_.allow_in_place_replies();
+  for (const bool is_ipv4 : {true, false}) {
+    std::vector<Segment> syns;
+    std::vector<Prefix> prefixes;
+    std::vector<Outcome> expected;
+    for (uint32_t index = 0; index < 300; ++index) {
+      const Segment& syn = syns.emplace_back(generator_.draw_syn(is_ipv4));
+      if (index % 3 == 0) prefixes.push_back({syn.flow.source, 128});
+      expected.push_back(index % 3 == 0 ? Outcome::kBlockedSource : Outcome::kSynAnswered);
+    }
+    block_prefixes(prefixes);
+    EXPECT_EQ(process_segments(syns), expected);
+  }
 }
 
 }  // namespace

@@ -218,10 +218,12 @@ TEST_F(SourceRatesTest, AMillionBotsAreLimitedAndNoPlayerIs) {
       const Flow flow{source, source, 1, 1};
       packets[index % kMaxBatchSize] = {data, write_segment({.flow = flow}, nullptr, data)};
       if (index % kMaxBatchSize != kMaxBatchSize - 1) continue;
-      const SourceBatch batch(packets);
+      SourceBatch batch;
+      batch.packets = packets;
+      rates_->prefetch_sources(batch);
       for (uint32_t round = 0; first == 0 && round < kBurstSize + 2; ++round) {
-        for (const uint64_t key : batch.keys)
-          rates_->count_completion(key, {.sequence = round}, round, now_ns_);
+        for (const PacketView packet : packets)
+          rates_->count_completion(load_source_key(packet), {.sequence = round}, round, now_ns_);
       }
       rates_->find_limited_sources(batch, now_ns_).visit_packets([&](uint32_t) { ++count; });
     }

@@ -1,26 +1,35 @@
 #include "filter/limits/limiter.hpp"
 
+#include <utility>
+
 namespace syntick {
 
 void Limiter::set_limits(const Limits& limits) {
   limits_ = limits;
+  has_refusals_ = false;
   is_enabled_ = limits.blocked_sources || limits.source_rates || limits.other_ports;
 }
 
-const PacketMask* Limiter::look_up_sources(std::span<const PacketView> packets) {
-  const bool may_limit = limits_.source_rates && limits_.source_rates->may_limit_sources(now_ns_);
+void Limiter::prefetch_sources(std::span<const PacketView> packets) {
+  batch_.packets = packets;
+  may_limit_sources_ = limits_.source_rates && limits_.source_rates->may_limit_sources(now_ns_);
+  is_lookup_pending_ = may_limit_sources_ || limits_.blocked_sources;
   has_refusals_ = false;
-  if (!may_limit && !limits_.blocked_sources) return nullptr;
-  const SourceBatch batch(packets);
-  blocked_ = limits_.blocked_sources ? limits_.blocked_sources->find_sources(batch) : PacketMask{};
-  refused_ = may_limit ? limits_.source_rates->find_limited_sources(batch, now_ns_) : PacketMask{};
+  if (limits_.blocked_sources) limits_.blocked_sources->prefetch_sources(batch_);
+  if (may_limit_sources_) limits_.source_rates->prefetch_sources(batch_);
+}
+
+const PacketMask* Limiter::find_refused_sources() {
+  if (!std::exchange(is_lookup_pending_, false)) return has_refusals_ ? &refused_ : nullptr;
+  blocked_ = limits_.blocked_sources ? limits_.blocked_sources->find_sources(batch_) : PacketMask{};
+  refused_ = may_limit_sources_ ? limits_.source_rates->find_limited_sources(batch_, now_ns_) : PacketMask{};
   for (size_t chunk = 0; chunk < std::size(refused_.chunks); ++chunk)
     has_refusals_ |= (refused_.chunks[chunk] |= blocked_.chunks[chunk]) != 0;
   return has_refusals_ ? &refused_ : nullptr;
 }
 
-void Limiter::apply_limits(std::span<const PacketView> packets, const ServiceSet& services,
-                           const LiveKeys& keys, BatchResult& result) {
+void Limiter::apply_limits(const ServiceSet& services, const LiveKeys& keys, BatchResult& result) {
+  const std::span<const PacketView> packets = batch_.packets;
   if (result.other_count != 0) {
     if (limits_.source_rates) sample_segments(packets, keys, result);
     if (limits_.other_ports) {
@@ -28,7 +37,7 @@ void Limiter::apply_limits(std::span<const PacketView> packets, const ServiceSet
                                          now_ns_, result);
     }
   }
-  if (has_refusals_) refuse_syns(static_cast<uint32_t>(packets.size()), result);
+  if (find_refused_sources() != nullptr) refuse_syns(static_cast<uint32_t>(packets.size()), result);
 }
 
 // Covers every SYN that a filter could answer or pass: on standby, that includes one with bad options.

@@ -30,17 +30,16 @@ class Limiter {
     if (auto limits = updates_->take_update(version_)) set_limits(*limits);
   }
 
-  bool is_enabled() const { return is_enabled_; }
-
-  // Call first for each batch. Returns the packets that must get no reply, or null if there can be none.
-  const PacketMask* find_refused_sources(std::span<const PacketView> packets) {
-    return is_enabled_ ? look_up_sources(packets) : nullptr;
+  // Call first for each batch.
+  void start_batch(std::span<const PacketView> packets) {
+    if (is_enabled_) prefetch_sources(packets);
   }
+  // The packets of that batch that must get no reply, or null if there are none.
+  const PacketMask* find_refused_sources();
   // Call once the responder has classified that batch. Changes the outcomes of its refused SYNs and of the
   // packets beyond the rate for other ports.
-  void limit_packets(std::span<const PacketView> packets, const ServiceSet& services, const LiveKeys& keys,
-                     BatchResult& result) {
-    if (is_enabled_) apply_limits(packets, services, keys, result);
+  void limit_packets(const ServiceSet& services, const LiveKeys& keys, BatchResult& result) {
+    if (is_enabled_) apply_limits(services, keys, result);
   }
 
   // If true, no completion may be left out for load.
@@ -50,9 +49,8 @@ class Limiter {
 
  private:
   void set_limits(const Limits& limits);
-  const PacketMask* look_up_sources(std::span<const PacketView> packets);
-  void apply_limits(std::span<const PacketView> packets, const ServiceSet& services, const LiveKeys& keys,
-                    BatchResult& result);
+  void prefetch_sources(std::span<const PacketView> packets);
+  void apply_limits(const ServiceSet& services, const LiveKeys& keys, BatchResult& result);
   void refuse_syns(uint32_t packet_count, BatchResult& result) const;
   void sample_segments(std::span<const PacketView> packets, const LiveKeys& keys, const BatchResult& result);
 
@@ -60,7 +58,10 @@ class Limiter {
   uint64_t version_ = 0;
   uint64_t now_ns_ = 0;
   bool is_enabled_ = false;
+  bool may_limit_sources_ = false;
+  bool is_lookup_pending_ = false;
   bool has_refusals_ = false;
+  SourceBatch batch_;
   PacketMask blocked_;
   PacketMask refused_;  // includes `blocked_`
   int64_t packets_until_sample_ = SourceRates::kRefundSampleSize;

@@ -29,17 +29,27 @@ class Budget {
   Budget(const TokenBucket& bucket, uint64_t rate, uint64_t now_ns)
       : rate_(rate),
         step_size_(std::max(rate * kStepNs / kSecondNs, kMinStepSize)),
-        debt_((bucket.get_debt_ns(now_ns) * rate + kSecondNs - 1) / kSecondNs) {}
-
-  SYNTICK_INLINE bool has_credit(uint64_t step_count) const {
-    return debt_ + used_count_ < step_count * step_size_;
+        debt_((bucket.get_debt_ns(now_ns) * rate + kSecondNs - 1) / kSecondNs) {
+    update_count_limit();
   }
-  SYNTICK_INLINE void use_credit(bool is_used) { used_count_ += is_used; }
+
+  // For a packet whose port has had `packet_count` in this period.
+  SYNTICK_INLINE bool has_credit(uint32_t packet_count) const { return packet_count < count_limit_; }
+  void use_credit() {
+    ++used_count_;
+    update_count_limit();
+  }
   void charge_bucket(TokenBucket& bucket, uint64_t now_ns) const {
     if (used_count_ != 0) bucket.add_debt((used_count_ * kSecondNs + rate_ - 1) / rate_, now_ns);
   }
 
  private:
+  void update_count_limit() {
+    const uint64_t step_count = (debt_ + used_count_) / step_size_;
+    count_limit_ = step_count < kPriorityCount ? 1U << (kPriorityCount - 1 - step_count) : 0;
+  }
+
+  uint32_t count_limit_ = 0;
   uint64_t rate_ = 1;
   uint64_t step_size_ = 0;
   uint64_t debt_ = 0;
@@ -81,8 +91,10 @@ void OtherPortLimiter::limit_packets(std::span<const PacketView> packets, const 
   uint32_t selected_count = 0;
   const auto select_packet = [&](uint32_t index, const Flow& flow,
                                  uint8_t flags) __attribute__((always_inline)) {
-    const ServiceMatch match = services.find_service(flow.destination, flow.destination_port);
-    if (!match.has_address || match.is_service || settings.unlimited_ports[flow.destination_port]) return;
+    // The responder has found no service, and the only one whose address can match.
+    if (!services.has_address_at(result.service_indexes[index], flow.destination) ||
+        settings.unlimited_ports[flow.destination_port])
+      return;
     const uint64_t flow_hash = hash_flow_secretly(hash, flow);
     __builtin_prefetch(&get_group(flow_hash), 0, 2);
     selected[selected_count++] = {flow_hash, static_cast<uint16_t>(index), flow.destination_port,
@@ -105,7 +117,8 @@ void OtherPortLimiter::limit_packets(std::span<const PacketView> packets, const 
                                    tcp[13]);
                    } else {
                      const Segment segment = read_general_headers(packets[index], services);
-                     select_packet(index, segment.flow, segment.flags);
+                     if (!services.contains(segment.flow.destination, segment.flow.destination_port))
+                       select_packet(index, segment.flow, segment.flags);
                    }
                  });
   if (selected_count == 0) return;
@@ -124,14 +137,14 @@ void OtherPortLimiter::limit_packets(std::span<const PacketView> packets, const 
     const bool is_repeat = insert_flow(group, packet.flow_hash, fingerprint);
     const uint32_t class_index = 2 * is_repeat + packet.has_syn;
     uint16_t& packet_count = packet_counts_[class_index][packet.port];
-    const bool is_guaranteed = budgets[class_index].has_credit(kPriorityCount - std::bit_width(packet_count));
+    const bool is_guaranteed = budgets[class_index].has_credit(packet_count);
     packet_count += packet_count != UINT16_MAX;
-    if (!is_guaranteed && !total.has_credit(kPriorityCount)) {
+    if (!is_guaranteed && !total.has_credit(0)) {
       result.outcomes[packet.index] = Outcome::kOtherPortLimited;
       continue;
     }
-    budgets[class_index].use_credit(is_guaranteed);
-    total.use_credit(true);
+    if (is_guaranteed) budgets[class_index].use_credit();
+    total.use_credit();
     if (is_repeat) group.passed.store(fingerprint);
   }
   total.charge_bucket(state.total_budget, now_ns);

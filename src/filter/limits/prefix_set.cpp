@@ -3,15 +3,15 @@
 namespace syntick {
 namespace {
 
-constexpr uint64_t kBitsPerRange = 16;
-constexpr uint64_t kMaxBitCount = 1 << 23;  // of one family: 1 MiB
+constexpr uint64_t kMaxBitsPerRange = 64;
+constexpr uint64_t kMaxBitCount = 1 << 25;  // of one family: 4 MiB
 
 template <class Key>
 constexpr bool kIsIpv4Key = sizeof(Key) == sizeof(uint32_t);
 
-// Of the 16 bytes of an Address.
 template <class Key>
-SYNTICK_INLINE Key load_key(const uint8_t* address) {
+Key load_key(const Address& source) {
+  const auto* address = reinterpret_cast<const uint8_t*>(source.words);
   const auto low_half = static_cast<Key>(be64toh(load_raw<uint64_t>(address + 8)));
   if constexpr (kIsIpv4Key<Key>) {
     return low_half;
@@ -55,7 +55,7 @@ RangeTree<Key> PrefixSet::build_tree(std::span<const Prefix> prefixes) {
   std::vector<typename RangeTree<Key>::Range> ranges;
   for (const Prefix& prefix : prefixes) {
     if (prefix.address.is_ipv4() != kIsIpv4Key<Key>) continue;
-    const Key first = load_key<Key>(reinterpret_cast<const uint8_t*>(prefix.address.words));
+    const Key first = load_key<Key>(prefix.address);
     const uint32_t host_bit_count = kAddressBitCount - prefix.length;
     const Key host_mask = host_bit_count == 0 ? 0 : ~Key{0} >> (8 * sizeof(Key) - host_bit_count);
     ranges.push_back({first, first | host_mask});
@@ -70,7 +70,7 @@ PrefixSet::BitmapPart PrefixSet::add_bitmap_part(const RangeTree<Key>& tree) {
   if (!ranges.empty()) {
     part.min_key = to_source_key(ranges.front().first);
     const uint64_t span = to_source_key(ranges.back().last) - part.min_key;
-    while (span >> part.shift >= std::min(2 * kBitsPerRange * ranges.size(), kMaxBitCount)) ++part.shift;
+    while (span >> part.shift >= std::min(kMaxBitsPerRange * ranges.size(), kMaxBitCount)) ++part.shift;
     part.bit_count = (span >> part.shift) + 1;
   }
   bitmap_.resize(bitmap_.size() + part.bit_count / 64 + 1);
@@ -91,19 +91,33 @@ PrefixSet::PrefixSet(std::span<const Prefix> prefixes)
   bitmap_parts_[true] = add_bitmap_part(ipv4_ranges_);
 }
 
+void PrefixSet::prefetch_sources(SourceBatch& batch) const {
+  const uint64_t* bitmap = bitmap_.data();
+  const std::span<const PacketView> packets = batch.packets;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const PacketView packet = packets[index];
+    const uint64_t key = load_source_key(packet);
+    const uint64_t bit_index = bitmap_parts_[key >= kIpv4KeyBase].get_bit_index(key);
+    __builtin_prefetch(&bitmap[bit_index / 64], 0, 2);
+    batch.ipv6_suffixes[index] = load_raw<uint64_t>(packet.data + 16);
+    batch.keys[index] = key;
+    batch.prefix_bit_indexes[index] = static_cast<uint32_t>(bit_index);
+  }
+}
+
 PacketMask PrefixSet::find_sources(const SourceBatch& batch) const {
   const uint64_t* bitmap = bitmap_.data();
   const PacketMask candidates = PacketMask::test_packets(batch.get_size(), [&](uint32_t index) {
-    const uint64_t key = batch.keys[index];
-    const uint64_t bit_index = bitmap_parts_[key >= kIpv4KeyBase].get_bit_index(key);
+    const uint32_t bit_index = batch.prefix_bit_indexes[index];
     return bitmap[bit_index / 64] >> bit_index % 64 & 1;
   });
   Candidates<uint32_t> ipv4;
   Candidates<Ipv6Key> ipv6;
   candidates.visit_packets([&](uint32_t index) {
-    const bool is_ipv4 = batch.keys[index] >= kIpv4KeyBase;
-    ipv4.add_candidate(index, static_cast<uint32_t>(batch.keys[index]), is_ipv4);
-    ipv6.add_candidate(index, load_key<Ipv6Key>(batch.packets[index].data + 8), !is_ipv4);
+    const uint64_t key = batch.keys[index];
+    const bool is_ipv4 = key >= kIpv4KeyBase;
+    ipv4.add_candidate(index, static_cast<uint32_t>(key), is_ipv4);
+    ipv6.add_candidate(index, Ipv6Key{key} << 64 | be64toh(batch.ipv6_suffixes[index]), !is_ipv4);
   });
   PacketMask mask;
   ipv4.find_candidates(ipv4_ranges_, mask);

@@ -12,7 +12,8 @@ class PrefixSet {
   // The prefixes may overlap. An IPv6 prefix covers no IPv4 address.
   explicit PrefixSet(std::span<const Prefix> prefixes);
 
-  // The packets whose source is in the set.
+  void prefetch_sources(SourceBatch& batch) const;
+  // Call after that. Returns the packets whose source is in the set.
   PacketMask find_sources(const SourceBatch& batch) const;
   size_t get_prefix_count() const { return prefix_count_; }
 

@@ -16,13 +16,16 @@ SYNTICK_INLINE uint64_t load_source_key(PacketView packet) {
   return be64toh(load_raw<uint64_t>(packet.data + 8)) | (is_ipv6 - 1) << 32;
 }
 
+// A table's lookup has two steps, so that its cache misses overlap with other work: it prefetches each
+// source's first line, and later finds the sources.
 struct SourceBatch {
   std::span<const PacketView> packets;
+  // The first step copies these, because a reply may overwrite its SYN.
   uint64_t keys[kMaxBatchSize];
+  uint64_t ipv6_suffixes[kMaxBatchSize];       // the last 8 bytes, in wire order
+  uint32_t prefix_bit_indexes[kMaxBatchSize];  // of PrefixSet
+  uint64_t rate_hashes[kMaxBatchSize];         // of SourceRates
 
-  explicit SourceBatch(std::span<const PacketView> batch) : packets(batch) {
-    for (size_t index = 0; index < batch.size(); ++index) keys[index] = load_source_key(batch[index]);
-  }
   uint32_t get_size() const { return static_cast<uint32_t>(packets.size()); }
 };
 

@@ -112,13 +112,17 @@ SYNTICK_INLINE bool SourceRates::is_limited(uint64_t source_hash, uint64_t now) 
   return false;
 }
 
-PacketMask SourceRates::find_limited_sources(const SourceBatch& batch, uint64_t now_ns) {
+void SourceRates::prefetch_sources(SourceBatch& batch) const {
   const KeyedHash hash = hash_;
-  uint64_t hashes[kMaxBatchSize];
-  for (uint32_t index = 0; index < batch.get_size(); ++index) {
-    hashes[index] = hash_secretly(hash, batch.keys[index]);
-    __builtin_prefetch(&summaries_[hashes[index] % kBucketCount]);
+  uint64_t* hashes = batch.rate_hashes;
+  for (const PacketView packet : batch.packets) {
+    const uint64_t source_hash = *hashes++ = hash_secretly(hash, load_source_key(packet));
+    __builtin_prefetch(&summaries_[source_hash % kBucketCount], 0, 2);
   }
+}
+
+PacketMask SourceRates::find_limited_sources(const SourceBatch& batch, uint64_t now_ns) {
+  const uint64_t* hashes = batch.rate_hashes;
   const PacketMask candidates = PacketMask::test_packets(batch.get_size(), [&](uint32_t index) {
     return (get_summary_bits(hashes[index]) & ~summaries_[hashes[index] % kBucketCount].load()) == 0;
   });

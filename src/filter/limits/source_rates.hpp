@@ -39,7 +39,8 @@ class SourceRates {
 
   // If false, find_limited_sources() finds none.
   bool may_limit_sources(uint64_t now_ns) const { return now_ns >> kTickShift < limits_end_.load(); }
-  // The packets whose source has exceeded its rate.
+  void prefetch_sources(SourceBatch& batch) const;
+  // Call after that. Returns the packets whose source has exceeded its rate.
   PacketMask find_limited_sources(const SourceBatch& batch, uint64_t now_ns);
 
  private:

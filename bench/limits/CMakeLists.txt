@@ -1,0 +1,1 @@
+syntick_add_executable(bench-limits syntick_bench syntick_filter)
