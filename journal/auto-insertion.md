@@ -64,3 +64,16 @@ A filter's entry into the path restarts every watch's quiet time, and a watch th
 | A fixed time | One for each pulse |
 | Doubling after each early return (on paper) | Up to four, and each watch must have seen the same removals |
 | **Twice the last gap between floods, up to 16 times the setting** | One. It depends only on the floods, so two watches agree. |
+
+## A filter's peers
+
+A filter that screens drops the sessions of a server whose feed it does not read. It follows the servers' own lists, so only a server that no list names, or one without `peer`, is at risk.
+
+| Check | Verdict |
+|---|---|
+| Compare `peer` with the inventory's admin addresses | Not built. The feeds may use another network. |
+| Count the feeds | Kept only for a server whose own list omits it. A retired server that is still listed would hide a new one. |
+| **Each server reports its own entry of `peer`, which the filter must follow** | Names the server and the fix. |
+
+The result is the filter's compatibility, so `insert`, `status` and `watch` cannot disagree. A filter whose directory is incomplete passes everything, and may not have read the lists yet, so it gets only a warning.
+A silent server is not checked: a new one is in the inventory before it runs, and must not eject a filter during a flood.

@@ -50,6 +50,7 @@ search had each caused the next bug. An undeclared range gets path probes on its
   from the first reply to a probe.
 - "This will delete 850 lines." The port search, the baselines and the rules for each address went, but the fallback for routers without the rule, the
   overload rules and the verdict for each service replaced much of them. `faulty_filters.cpp` went from 578 lines to about 345, and `probe_monitor.cpp` from 595 to about 440.
+  All probe code went from 3,099 lines to 2,831. `src/fleet` as a whole grew from 7,205 to about 8,400, by flood reports, automatic insertion and the flow proof.
 
 ## Limits
 

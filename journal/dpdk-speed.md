@@ -114,4 +114,4 @@ The idle EPYC needs 27 to 37 ns beside one worker, and 43 to 46 ns beside twelve
 ## The XDP filter
 
 With the tags, one run of `bench/run veth` on the EPYC gave `offload_vs_reflector` 0.49 (0.47 to 0.57) and `offload_vs_synproxy` 11.9 (11.2 to 15.2), against goals of 0.6 and 15.
-Nothing more was tried. BPF has no prefetch, so the load of a tag stalls the program, and a smaller table would help only while it is nearly empty, as in the benchmark.
+[Removing its parts one by one](xdp-offload.md#third-pass-bounds) found nothing to gain.

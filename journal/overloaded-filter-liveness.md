@@ -39,6 +39,16 @@ Servers share the node's file, so the router now asks them for a packet every 20
 Linux probes about twice a minute, so a flood of a few seconds shows neither ARP fault. `ucast_solicit` would also keep the entry, but would take minutes to find a
 new MAC address. Permanent entries never would.
 
+## A stall of the filter's BIRD (F7)
+
+It stays open: to the router, such a stall is a dead host.
+
+| Option | Verdict |
+|---|---|
+| Real-time priority for BIRD | Beside 20 busy loops on one CPU, a thread that sleeps 10 ms had a longest interval of 10 ms with `SCHED_FIFO`, and of 16 ms at the unit's nice -20 (one run of 20 s). Competing tasks do not explain 150 ms, so it was not adopted. A paused vCPU or [a long system call](faults-at-peak.md) would, and no priority helps there. |
+| A multiplier of 28 | Argued. It nearly doubles every failover, and only moves the limit. |
+| BFD replies from the XDP program | Not built. It would outlast a stall, but an overloaded filter reads too few of the router's packets to rely on it, and the DPDK filter would need its own. |
+
 ## The second departure (F17)
 
 The router's BIRD deletes a dynamic neighbor's BFD session when BGP closes, and creates one with another discriminator. If the filter's session is still up, it rejects the

@@ -31,6 +31,8 @@ One worker at nice 12 beside a busy loop, which leaves it 400,000 to 700,000 SYN
 | Before | 2,000 to 4,000 | 21% |
 | Now | 345,000 (202,000 to 449,000) | 100% |
 
+In two later runs it answered 393,000 and 406,000, and at 700,000 offered, which is just beyond its capacity, 434,000 and 538,000. The former version answered as many there.
+
 ## Wrong guesses
 
 - That a send's packets lie back to back. They are padded to the datagram size, which the program cannot read, so the first version dropped nothing. It assumes the 96 bytes of our own senders; a router that sends

@@ -93,6 +93,28 @@ AF_XDP in copy mode did not get measurably faster. The process and the XDP progr
 the kernel's allocation, copying and freeing. Frames 2176 bytes apart instead of 2048, to use more cache sets, seemed to
 gain 5 to 15% in 7 rounds and gained nothing in 13, so they were not kept.
 
+## Third pass: bounds
+
+The goal was 0.6 of the reflector, against the benchmark's 0.49. Each variant leaves one part out, so it bounds what tuning that part could gain; none is a usable filter. They were attached in random order to
+the benchmark's saturated link, without shedding, for 0.4 s each in five rounds, on 32 EPYC vCPUs. The figure is the time for each frame that the core read, not for each reply that arrived.
+
+| Variant | ns: median (range) |
+|---|---|
+| Reflector | 185 (170 to 193) |
+| The program | 295 (269 to 322) |
+| Without the lookup of known SYNs | 300 (263 to 367) |
+| With an eighth of its tags | 296 (265 to 389) |
+| Without sampling | 304 (278 to 362) |
+| Without the lookup, sampling and the load estimator | 269 (249 to 377) |
+| Without SipHash | 270 (237 to 323) |
+| Without the early load of the second cache line | 318 (312 to 422) |
+
+The ranges overlap, so no gain is shown, and the program is unchanged. All that was added since the second pass costs about 26 ns, and the cookie's hash as much.
+
+**Wrong guess:** that the tags' cache miss was what remained. By these medians the unshed program reads 0.63 of the reflector's frames. The benchmark instead counts the replies that arrive, with shedding on, at the best of
+four loads up to the unshed rate. Shedding alone is [known](xdp-overload.md#a-signal-inside-the-program) to cost 9% there. So the next step is the difference between the two methods, which was not measured in one run: the controller's
+trials below its capacity, and losses on the return path.
+
 ## Why it was off by default
 
 The program cannot see how full the driver's ring is, so past its capacity the driver dropped sessions and BFD along with SYNs.
