@@ -129,6 +129,13 @@ def send_raw_packets(namespace, packets):
                     sender.sendto(bytes(packet), (packet.dst, 0))
 
 
+def take_datagrams(capture):
+    packets = []
+    while select.select([capture], [], [], 0)[0]:
+        packets.append(IP(capture.recv(2048)))
+    return [packet for packet in packets if packet.proto == socket.IPPROTO_UDP]
+
+
 @pytest.mark.parametrize("syn_cookies", ["auto", "always"])
 def test_sessions_survive_a_rehash_a_withdrawal_and_a_join(create_fleet, syn_cookies):
     fleet = create_fleet()
@@ -552,10 +559,7 @@ def test_segments_that_arrive_before_the_arbiters_answer_are_not_lost(pair, serv
             for part in (b"a", b"b", b"c"):
                 session.sendall(part)
             pair.router.run_command("nft", "delete", "table", "inet", "peers")
-            queries = []
-            while select.select([capture], [], [], 0)[0]:
-                if (packet := IP(capture.recv(2048))).proto == socket.IPPROTO_UDP:
-                    queries.append(packet)
+            queries = take_datagrams(capture)
             send_raw_packets(pair.router, queries)
             port = session.getsockname()[1].to_bytes(2, "big") + SERVICE_PORT.to_bytes(2, "big")
             if {b"a", b"b", b"c"} - {bytes(query)[-1:] for query in queries if port in bytes(query)}:
@@ -575,6 +579,58 @@ def test_clients_that_wait_for_a_greeting_are_served_if_no_arbiter_answers(pair)
     assert server.count_packets("queried") > 0 and server.count_packets("unarbitrated") > 0
     wait_until(lambda: check_greetings([pair.connect(SERVICES[0])])
                or "UDP port" in "".join(server.get_directory()["problems"]), "the problem")
+
+
+def test_the_late_answers_of_a_slow_arbiter_open_no_second_connection(pair):
+    """The router delays the queries until the server has given up on them."""
+    greet_clients(pair)
+    pair.start_daemons(syn_cookies="always")
+    server, arbiter = pair.servers
+    capture = pair.enter_context(pair.router.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+    capture.bind((server.router_interface, 0x0800))
+    drop_peer_packets(pair, "udp")
+    sessions = [pair.connect(service) for service in SERVICES * 20]
+    queries = take_datagrams(capture)
+    check_greetings(sessions)
+    for session in sessions[::2]:
+        abort_session(session)
+    pair.router.run_command("nft", "delete", "table", "inet", "peers")
+    send_raw_packets(pair.router, queries)
+    wait_until(lambda: arbiter.count_packets("answered") >= len(queries) > 0, "the answers")
+    # The answers have also ended the time for which the arbiter is skipped.
+    query_count = server.count_packets("queried")
+    check_greetings([pair.connect(service) for service in SERVICES * 20])
+    assert server.count_packets("queried") > query_count
+    wait_until(lambda: pair.count_connections() == 80, "the application's count")
+    assert server.count_decisions("accepted") == 80
+
+
+@pytest.mark.parametrize("has_claims", [True, False], ids=["claims", "no_claims"])
+def test_after_a_change_of_arbiters_only_its_claim_keeps_a_request_from_being_served_again(create_fleet,
+                                                                                           has_claims):
+    """Without the claim it is a limit: a third of the handshakes have a new arbiter."""
+    fleet = create_fleet()
+    owner, other, new_server = fleet.servers
+    for server in (owner, other):
+        server.start_daemon()
+    for server, peer in ((owner, other), (other, owner)):
+        wait_until(lambda: server.is_ready() and server.get_peer(peer)["state"] == "current", "a feed")
+    fleet.set_next_hops(owner)
+    if not has_claims:
+        owner.kill_daemon()
+    requests = [capture_served_request(fleet, index % 2) for index in range(40)]
+    if has_claims:
+        fleet.wait_for_entries(other, owner, len(requests))
+    new_server.start_daemon()
+    for server, peer in ((new_server, other), (other, new_server)):
+        wait_until(lambda: server.get_peer(peer).get("state") == "current", "a feed")
+    fleet.set_next_hops(other)
+    for request in requests:
+        count = other.count_packets("forwarded") + len(other.application.peers)
+        repeat_packet_until(fleet, request,
+                            lambda: other.count_packets("forwarded") + len(other.application.peers) > count)
+    wait_until(lambda: has_claims or other.application.peers, "a second opening")
+    assert other.count_decisions("accepted") < (1 if has_claims else len(requests))
 
 
 @pytest.mark.parametrize("is_process_down", [True, False], ids=["down", "restart"])
