@@ -62,6 +62,23 @@ failed, no session was lost and none opened twice in either. A query's two extra
 - A reused tuple of a silent server. A bare ACK with a valid cookie now goes to the arbiter instead of that server. Data does not: a request that the silent server has served, and
   could not acknowledge, is exactly what its client retransmits.
 
+## Repeating every completion that leaves
+
+Two hangs remained for a client that waits for a greeting. Nobody repeated an ACK that was forwarded to a tuple's claimant (T15), or, as the new test showed, one that was handed off. And while the
+process was down, answered queries filled the ring of repeats (T16).
+
+| Option | Verdict |
+|---|---|
+| Ask the arbiter instead of forwarding a valid bare ACK | An idle moved session's ACK looks the same, and opens again once its arbiter has changed or forgotten it. |
+| A receipt from the owner | A fifth kind of packet, and a clone for each. |
+| Wait for the owner's claim | A reused tuple's entry does not change within a second. |
+| A larger ring | Fills a little later. |
+| **A hash map by tuple, from which the program removes what is settled** | Chosen, and the only one built. |
+
+The client's next segment is the receipt: it has either acknowledged a greeting or sent a request, which it retransmits itself. An idle connection costs six repeats. They go on for 16 s only while a
+feed is stale, which outlasts the detection of a silent owner, whose tuple then goes to the arbiter. I first let all go on that long. But an owner that had opened the connection and was cut off
+10 s later could then have lost it to a repeat. `RingCursor` is gone. A forwarded bare ACK now costs a validation of its cookie, and any other forwarded segment one hash lookup.
+
 ## An idle session at a removal
 
 `detach` cannot count a session that has been idle since its move. Two designs were weighed, and neither was built.

@@ -144,7 +144,7 @@ it ignored closed sessions. The second failed 40 crossings, in which a restarted
 The script then had no failure among 75 crossed tuples, and none among 384 in the tester's five runs.
 
 A model reviewer found what remains (T14): if the loser opens the tuple once more before the winner's renewal, the renewal outranks that third connection. The winner's table
-already names the loser, so it reports no new tie. It would have to report every claim on a tuple that has one.
+already names the loser, so it reports no new tie. [Ranks](claim-order.md) later replaced this repair.
 
 The same tester found that a socket in TIME_WAIT hid a closed listener, so 22 of 22 clients on such tuples were reset instead of handed off. A second lookup, without the client's port, finds out.
 

@@ -6,6 +6,9 @@
 
 namespace syntick::directory {
 
+// Conntrack keeps no time of opening. This precedes every other time, so it outranks no rival.
+inline constexpr int64_t kUnknownTimeMs = -(int64_t{1} << 40);
+
 // A server's statement that it has, or recently had, a session.
 struct Claim {
   Flow flow;  // from the client

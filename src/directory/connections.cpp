@@ -36,7 +36,7 @@ bool has_conntrack_entries() {
   return count != 0;
 }
 
-void add_translated_flows(const ServiceSet& services, int64_t now_ms, std::vector<Claim>& claims) {
+void add_translated_flows(const ServiceSet& services, std::vector<Claim>& claims) {
   constexpr uint32_t kStatus = IPS_DST_NAT | IPS_ASSURED;
   const auto add_entry = [&](const nlmsghdr& reply) {
     NetlinkAttributes entry = parse_attributes(reply, sizeof(nfgenmsg));
@@ -57,7 +57,7 @@ void add_translated_flows(const ServiceSet& services, int64_t now_ms, std::vecto
                     ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_SRC_PORT))),
                     ntohs(mnl_attr_get_u16(ports.at(CTA_PROTO_DST_PORT)))};
     if (services.contains(flow.destination, flow.destination_port))
-      claims.push_back({flow, false, now_ms, 0});
+      claims.push_back({flow, false, kUnknownTimeMs, 0});
   };
   NetlinkSocket socket(NETLINK_NETFILTER);
   socket.allow_concurrent_changes();
@@ -73,7 +73,7 @@ void add_translated_flows(const ServiceSet& services, int64_t now_ms, std::vecto
 std::vector<Claim> list_connections(const ServiceSet& services, bool reads_idle_times, int64_t now_ms) {
   std::vector<Claim> claims;
   add_sockets(services, reads_idle_times, now_ms, claims);
-  if (has_conntrack_entries()) add_translated_flows(services, now_ms, claims);
+  if (has_conntrack_entries()) add_translated_flows(services, claims);
   return claims;
 }
 

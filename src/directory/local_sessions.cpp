@@ -27,12 +27,17 @@ void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t st
                                   int64_t retention_ms) {
   for (auto& [flow, session] : sessions_) session.miss_count += session.open_time_ms < start_ms;
   for (const Claim& connection : connections) {
+    const bool has_time = connection.open_time_ms != kUnknownTimeMs;
     const auto [position, is_new] = sessions_.try_emplace(
-        connection.flow, Session{connection.open_time_ms, 0, get_initial_rank(connection.open_time_ms)});
+        connection.flow,
+        Session{connection.open_time_ms, 0, get_initial_rank(has_time ? connection.open_time_ms : start_ms)});
     auto& [flow, session] = *position;
     session.miss_count = 0;
     if (const std::optional<StoredClaim> stored = table_.find_claim(flow); !stored || stored->is_closed) {
       claim_session(flow, session);
+    } else if (is_new && !has_time && stored->owner != kSelf) {
+      session.rank = std::min(uint32_t{session.rank}, stored->rank - 1);
+      store_change(session.make_claim(flow, false));
     } else if (is_new) {
       // The table has no rival's time. One that is the later outranks this claim in turn.
       claim_session(flow, session, kMaxRankError);
@@ -44,8 +49,10 @@ void LocalSessions::apply_listing(std::span<const Claim> connections, int64_t st
     store_change(closed_sessions_.emplace_back(session.make_claim(flow, true)));
     return true;
   });
-  std::erase_if(closed_sessions_,
-                [&](const Claim& claim) { return start_ms - claim.open_time_ms > retention_ms; });
+  const uint32_t now_s = get_initial_rank(start_ms);
+  std::erase_if(closed_sessions_, [&](const Claim& claim) {
+    return static_cast<int32_t>(now_s - claim.rank) > retention_ms / 1000;
+  });
 }
 
 void LocalSessions::outrank_rivals() {

@@ -470,6 +470,35 @@ def test_a_reused_port_leads_to_its_newest_session(create_fleet, service):
         check_sessions([session])
 
 
+def test_a_restart_gives_an_abandoned_translated_session_no_precedence(create_fleet):
+    """Conntrack has no time of opening. The first server's process is down while both sessions open."""
+    def open_sessions(server):
+        fleet.set_next_hops(server)
+        sessions = [fleet.connect(service, 20_000 + index) for index, service in enumerate(SERVICES)]
+        check_sessions(sessions)
+        return sessions
+
+    fleet = create_fleet()
+    first, second, third = fleet.servers
+    first.redirect_port()
+    fleet.start_daemons()
+    first.kill_daemon()
+    abandoned_sessions = open_sessions(first)
+    with drop_client_segments(fleet, ""):
+        for session in abandoned_sessions:
+            abort_session(session)
+    time.sleep(0.3)  # so that the servers can order the openings
+    sessions = open_sessions(second)
+    first.start_daemon()
+    fleet.wait_until_complete()
+    first.kill_daemon()
+    wait_until(lambda: third.get_peer(first)["state"] != "current", "a stale feed")
+    first.start_daemon()
+    fleet.wait_until_complete()
+    fleet.set_next_hops(third)
+    check_sessions(sessions)
+
+
 @pytest.mark.parametrize("service", SERVICES)
 @pytest.mark.parametrize("is_completion_seen", [True, False])
 def test_a_port_is_reused_again_and_again_after_a_move(pair, service, is_completion_seen):
