@@ -48,9 +48,21 @@ which was not measured. The maps grew by 1.5 MiB, and halving the queue of openi
 With a copy of each ACK sent to a second server, 30 clients opened 60 connections before, and 30 after. With 10% loss each way and a rehash every 0.25 s on average, 3 of 18,568
 clients timed out before and 0 of 19,221 after. That is one run each, and neither opened a connection twice, so it does not show the rare natural case.
 
-Through rehashes on 16 servers with 20,000 sessions, the slowest new connection took about 230 ms with or without the arbiter (two runs each). **Under overload the tail is worse, undiagnosed:**
+Through rehashes on 16 servers with 20,000 sessions, the slowest new connection took about 230 ms with or without the arbiter (two runs each). **Under overload the tail seemed worse:**
 with 60 servers and 40,000 sessions on the same three cores, it took 2.2 to 3.9 s in two runs against 0.4 to 0.7 s in one, and in an ACK flood 11 to 15 s against 4.4 s. No client
-failed, no session was lost and none opened twice in either. A query's two extra packets meet the same full backlogs, which is my guess; no capture was taken.
+failed, no session was lost and none opened twice in either. A query's two extra packets meet the same full backlogs, which was my guess.
+
+It was wrong. These are later runs of the same size, with the feeds' relays, against a build in which each server is its own arbiter. Each row is one fleet. Cells are the slowest new connection.
+
+| | Steady | Rehashes | Rehash in an ACK flood |
+|---|---|---|---|
+| No arbiter | 0.11 s | 0.26 and 0.50 s | 2.7 s |
+| Arbiter | 0.13 s | 0.38 and 0.45 s | 4.1 s |
+| Arbiter, without the delay of the client's own timer | | 0.24 s | 0.46 s |
+
+No backlog dropped a packet, every query was answered, and no client repeated a SYN or had a retransmission timeout. The cores had under 6% of idle time in the rehashes. The test's client sends a new
+connection's request from a timer queue, which it shares with 10,000 sessions and serves 128 at a time, so the figure was mostly that queue's delay on a starved CPU. In the flood the daemons took
+72% of the three cores, with or without arbiters, while they searched 62,000 forged ACKs for dead sessions. The earlier runs were not repeated on their own code, where the feeds cost twice as much.
 
 ## What else it closed
 

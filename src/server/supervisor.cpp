@@ -77,9 +77,10 @@ void Supervisor::update_reset_guard(bool knows_peer_sessions) try {
   if (std::ranges::any_of(interfaces_, [](const Interface& interface) {
         return if_nametoindex(interface.name.c_str()) != interface.index;
       })) {
-    add_reset_guard(load_shared(config_)->services);
+    has_added_guard_ = has_added_guard_ || add_reset_guard(load_shared(config_)->services);
   } else if (is_attached_ && knows_peer_sessions) {
     delete_reset_guard();  // each time, because a saved ruleset may restore it
+    has_added_guard_ = false;
   }
 } catch (const std::system_error& error) {
   log_warning("{}", error.what());

@@ -78,6 +78,7 @@ class Supervisor {
   ServicePublisher service_publisher_{injector_.get_name()};
   BypassMonitor bypass_monitor_;
   ServiceTable service_table_;
+  bool has_added_guard_ = false;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
