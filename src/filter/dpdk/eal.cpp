@@ -91,24 +91,48 @@ std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t po
   return arguments;
 }
 
+// Returns null if the memory is exhausted.
+const rte_memzone* reserve_zone(const std::string& name, size_t size) {
+  const rte_memzone* zone = rte_memzone_reserve_aligned(name.c_str(), size, SOCKET_ID_ANY, 0, kPageSize);
+  if (zone != nullptr) collapse_pages(*zone);
+  return zone;
+}
+
+// Gives each mbuf of `pool` a buffer in a zone of their own.
+bool attach_buffers(rte_mempool* pool, uint16_t buffer_size) {
+  const rte_memzone* zone =
+      reserve_zone(fmt::format("{}-buffers", pool->name), size_t{pool->size} * buffer_size);
+  if (zone == nullptr) return false;
+  static_cast<rte_pktmbuf_pool_private*>(rte_mempool_get_priv(pool))->mbuf_data_room_size = buffer_size;
+  const auto attach_buffer = [](rte_mempool* owner, void* buffers, void* object, unsigned index) {
+    auto* frame = static_cast<rte_mbuf*>(object);
+    frame->buf_len = rte_pktmbuf_data_room_size(owner);
+    frame->buf_addr = static_cast<char*>(buffers) + size_t{index} * frame->buf_len;
+    rte_pktmbuf_reset_headroom(frame);
+  };
+  rte_mempool_obj_iter(pool, attach_buffer, zone->addr);
+  return true;
+}
+
 // Without hugepages, rte_pktmbuf_pool_create() puts one mbuf in each page, so all of them share one set of
 // the first-level cache. This lets them cross pages, as they do inside a hugepage
 // (journal/dpdk-transport.md).
 rte_mempool* create_packed_pool(const std::string& name, const PoolConfig& config) {
+  const uint32_t buffer_size = get_buffer_size(config.mtu);
+  const bool is_split = config.has_separate_buffers;
   rte_mempool* pool = rte_mempool_create_empty(
-      name.c_str(), count_buffers(config), sizeof(rte_mbuf) + get_buffer_size(config.mtu), kCacheSize,
+      name.c_str(), count_buffers(config), sizeof(rte_mbuf) + (is_split ? 0 : buffer_size), kCacheSize,
       sizeof(rte_pktmbuf_pool_private), SOCKET_ID_ANY, RTE_MEMPOOL_F_NO_IOVA_CONTIG);
   if (pool == nullptr) return nullptr;
   rte_pktmbuf_pool_init(pool, nullptr);
   const size_t size = size_t{pool->size + 1} * (pool->header_size + pool->elt_size + pool->trailer_size);
-  const rte_memzone* zone = rte_memzone_reserve_aligned(name.c_str(), size, SOCKET_ID_ANY, 0, kPageSize);
+  const rte_memzone* zone = reserve_zone(name, size);
   if (zone == nullptr) return nullptr;
-  collapse_pages(*zone);
   check_dpdk_result(
       rte_mempool_populate_iova(pool, static_cast<char*>(zone->addr), zone->iova, size, nullptr, nullptr),
       "populate the mempool " + name);
   rte_mempool_obj_iter(pool, rte_pktmbuf_init, nullptr);
-  return pool;
+  return !is_split || attach_buffers(pool, buffer_size) ? pool : nullptr;
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ DpdkPort::DpdkPort(std::string name, const PortConfig& config) : name_(std::move
   }
   check_dpdk_result(rte_eth_dev_info_get(id_, &device_), "read the attributes of " + name_);
   check_limits();
-  const bool does_peer_steer = get_driver_name() == "net_memif";
+  const bool does_peer_steer = is_memif();
   if (config_.layout.is_steered && !does_peer_steer) {
     if (try_steering()) return;
     config_.layout.is_steered = false;
@@ -86,12 +86,15 @@ void DpdkPort::start_queues() {
   const int numa_node = rte_eal_has_hugepages() != 0 ? rte_eth_dev_socket_id(id_) : SOCKET_ID_ANY;
   // The SYN queues share a mempool, because any worker may receive and transmit their frames.
   const uint16_t syn_queue_count = config_.layout.worker_count;
-  if (pools_.empty())
-    pools_.assign(syn_queue_count, create_pool("syns", config_.get_pool_config(syn_queue_count), numa_node));
+  const auto create_queue_pool = [&](const std::string& name, uint32_t user_count) {
+    PoolConfig pool_config = config_.get_pool_config(user_count);
+    pool_config.has_separate_buffers = is_memif();
+    return create_pool(name, pool_config, numa_node);
+  };
+  if (pools_.empty()) pools_.assign(syn_queue_count, create_queue_pool("syns", syn_queue_count));
   receive_rings_.clear();
   for (uint16_t index = 0; index < queue_count; ++index) {
-    if (index == pools_.size())
-      pools_.push_back(create_pool(fmt::format("queue-{}", index), config_.get_pool_config(), numa_node));
+    if (index == pools_.size()) pools_.push_back(create_queue_pool(fmt::format("queue-{}", index), 1));
     receive_rings_.emplace_back(id_, index, pools_[index], receive_size);
     check_dpdk_result(rte_eth_rx_queue_setup(id_, index, receive_size, numa_node, nullptr, pools_[index]),
                       "set up a receive queue of " + name_);
@@ -100,8 +103,7 @@ void DpdkPort::start_queues() {
   }
   if (const int result = rte_eth_dev_start(id_); result < 0) {
     throw std::runtime_error(fmt::format(
-        "cannot start {}: {}", name_,
-        get_driver_name() == "net_memif" ? "start the memif server first" : rte_strerror(-result)));
+        "cannot start {}: {}", name_, is_memif() ? "start the memif server first" : rte_strerror(-result)));
   }
   rte_eth_allmulticast_enable(id_);  // for neighbour discovery; a driver without a filter refuses
 }

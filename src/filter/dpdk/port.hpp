@@ -53,6 +53,7 @@ class DpdkPort {
   uint64_t count_missed_frames() const;
 
  private:
+  bool is_memif() const { return get_driver_name() == "net_memif"; }
   void check_limits() const;
   void start_queues();
   bool try_steering();
