@@ -72,6 +72,8 @@ release 0.3.0 were later deleted with their mechanism.
 - [Looking up 256 services](service-set.md)
 - [A cheaper lookup of repeated SYNs](known-syn-tags.md)
 - [The DPDK filter's speed](dpdk-speed.md)
+- [The DPDK filter's cache misses](dpdk-memory.md)
+- [DPDK workers steal SYNs from each other](dpdk-work-stealing.md)
 - [Load shedding](load-shedding.md)
 - [Proven sources](proven-sources.md)
 - [Reading database exports as proven sources](proven-source-exports.md)

@@ -5,7 +5,7 @@
 The goals were 15 M SYN/s on one core, 148.8 M on twelve, and 0.8 of a reflector. The [prototype](dpdk-transport.md) had 12.4 to 14.2 M, 128.5 M and 0.64
 on a Xeon. Its generator took as many cores as the filter, which the main job cannot spare.
 
-**All three goals were missed.** Every figure is over zero-copy memif with DPDK 22.11, one frame for each SYN, five client stacks and 10% IPv6. None is from a card.
+This is the first attempt; the [second](dpdk-memory.md) overturned some of its verdicts. **All three goals were missed.** Every figure is over zero-copy memif with DPDK 22.11, one frame for each SYN, five client stacks and 10% IPv6. None is from a card.
 
 | Machine | One core, M SYN/s | Twelve | Of the reflector |
 |---|---|---|---|
@@ -55,7 +55,7 @@ The first sort by family put IPv6 segments behind IPv4 replies, where a full tra
 
 ## What failed
 
-[dpdk-speed-trials.patch](dpdk-speed-trials.patch) applies to 68798ef8, and has most of the switches and the script that compares them.
+[first-attempt.patch](dpdk-speed-trials/first-attempt.patch) applies to 68798ef8, and has most of the switches and the script that compares them.
 
 | Trial | Xeon | EPYC, one core; twelve | Verdict |
 |---|---|---|---|

@@ -54,7 +54,7 @@ uint64_t align_memory_size(uint64_t size_mib) {
   return size_mib;
 }
 
-// A ring's mbufs span more small pages than the TLB holds (journal/dpdk-speed.md). Only a hint.
+// A ring's mbufs span more small pages than the TLB holds (journal/dpdk-memory.md). Only a hint.
 void collapse_pages(const rte_memzone& zone) {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 lacks
   char* const start = static_cast<char*>(zone.addr);

@@ -44,7 +44,7 @@ struct PoolConfig {
   uint32_t mtu = 0;          // each frame fits one mbuf
   uint32_t queue_count = 1;  // that share the pool, each with `frame_count`
   // Without hugepages, packs the mbufs apart from their buffers. net_memif prefetches the bytes after each
-  // mbuf, which are otherwise in no cache (journal/dpdk-speed.md). Other drivers may compute a buffer's
+  // mbuf, which are otherwise in no cache (journal/dpdk-memory.md). Other drivers may compute a buffer's
   // address.
   bool has_separate_buffers = false;
 };

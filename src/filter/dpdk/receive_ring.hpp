@@ -42,7 +42,7 @@ class alignas(64) ReceiveRing {
   rte_mempool* pool_;
   // The ring's mbufs, which it returns in the order in which the driver took them from the mempool's cache.
   // After a lap of a long ring they have left the CPU's caches, and the driver would wait for each
-  // (journal/dpdk-speed.md). A wrong entry costs only time.
+  // (journal/dpdk-memory.md). A wrong entry costs only time.
   std::vector<const void*> refills_;
   uint32_t oldest_refill_index_ = 0;
 };
