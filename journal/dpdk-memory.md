@@ -81,4 +81,4 @@ The measured cycles are of one profile on the busy guest, in which the worker an
 
 So a worker is at twice its floor, and 18 misses at 7 cycles explain most of the difference. 15 M/s would need a core of its own, or almost no misses.
 The driver is 44% of the time, and its per-frame work does not depend on burst sizes, reference counts or offloads: it frees one mbuf at a time, with a call to
-`__tls_get_addr()` for each. With the driver and the reflector's own pass at about 170 cycles, even a filter at its floor would have 0.75 of the reflector.
+`__tls_get_addr()` for each. The reflector takes about 175 cycles, so 0.8 of it allows 219: the driver as it is, and everything else at its floor.

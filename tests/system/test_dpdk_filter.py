@@ -1,5 +1,6 @@
 """`syntick-dpdk filter` on memif, with the test as its router."""
 
+import os
 import pathlib
 import random
 import re
@@ -272,9 +273,11 @@ def test_frames_keep_their_order_among_other_families_tags_and_destinations(host
         SEGMENT_QUEUE, lambda received: len(received) >= len(expected_frames)) == expected_frames
 
 
-def test_a_virtual_devices_memory_is_aligned_for_huge_pages(router):
-    maps = pathlib.Path(f"/proc/{router.start_filter().process.pid}/maps").read_text()
-    assert int(re.search(r"^(\w+)-.*memfd:nohuge", maps, re.M)[1], 16) % (2 << 20) == 0
+# AddressSanitizer's shadow memory occupies DPDK's base address.
+if not os.environ.get("SYNTICK_SANITIZERS"):
+    def test_a_virtual_devices_memory_is_aligned_for_huge_pages(router):
+        maps = pathlib.Path(f"/proc/{router.start_filter().process.pid}/maps").read_text()
+        assert int(re.search(r"^(\w+)-.*memfd:nohuge", maps, re.M)[1], 16) % (2 << 20) == 0
 
 
 @pytest.mark.root
