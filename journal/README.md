@@ -110,6 +110,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [The figures of release 0.1.0](release-figures.md)
 - [The real product at the customer's size](customer-size.md)
 - [The main job on one DPDK filter, and where its time goes](one-filter.md)
+- [Mixed floods, bots and peers in the lab, and the generator's floor](mixed-flood-lab.md)
 - [Separate machines](separate-machines.md)
 - [Speed of the whole lab](whole-system-speed.md)
 - [Why the namespace lab failed at full size](faults-at-peak.md)

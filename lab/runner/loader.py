@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.errors import InputError
-from runner.scenario import CPU_BASELINE_S, SOURCE_RATE_RANGE, Event, Flood, Role, Scenario
+from runner.scenario import SOURCE_RATE_RANGE, Event, Flood, Role, Scenario
 from runner.schema import parse_document, read_toml, require
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
@@ -146,9 +146,8 @@ def _check_cpu_baseline(scenario: Scenario) -> None:
     if scenario.pass_.max_server_core_increase is not None:
         start_s, end_s = scenario.flood[0].interval_s if scenario.flood else (0, 0)
         require(
-            CPU_BASELINE_S <= start_s < min(end_s, scenario.duration_s),
-            f"pass.max_server_core_increase needs a flood[0] that starts from {CPU_BASELINE_S} s on, and "
-            "before its own end and duration_s",
+            start_s < min(end_s, scenario.duration_s),
+            "pass.max_server_core_increase needs a flood[0] that starts before its end and duration_s",
         )
 
 

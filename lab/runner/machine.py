@@ -148,13 +148,14 @@ class MachineRun:
         self._end_stage("the load and the final requests")
 
     def _fix_start_time(self, fleet: LocalFleet) -> None:
+        margin_s = START_MARGIN_S - self._scenario.get_first_sample_time_s()
         if self._start_time is None:
             # Moving t = 0 steps the nodes' clocks if the scenario sets its own, which takes another second.
-            margin_s = START_MARGIN_S + (self._scenario.start_unix_time_s is not None)
+            margin_s += self._scenario.start_unix_time_s is not None
             self._clock.set_start_time(math.ceil(time.time() + margin_s))
             fleet.update_clocks()
-        elif self._clock.get_time_s() > -START_MARGIN_S:
-            late_s = self._clock.get_time_s() + START_MARGIN_S
+        elif self._clock.get_time_s() > -margin_s:
+            late_s = self._clock.get_time_s() + margin_s
             raise LabError(f"machine {self._machine.name} was ready {late_s:.1f} s too late for --start-time")
 
     async def _wait_for_remote_clients(self) -> None:

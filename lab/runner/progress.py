@@ -46,6 +46,9 @@ class Monitor:
     async def run(self) -> None:
         """Runs until it is cancelled."""
         print(format_row(COLUMNS, "events"), flush=True)
+        if first_time_s := self._record.settings.scenario.get_first_sample_time_s():
+            await self._clock.sleep_until(first_time_s)
+            await self.take_samples()
         sample_offsets = collections.deque([0], maxlen=3)
         for second in itertools.count():
             await self._clock.sleep_until(second)

@@ -53,7 +53,7 @@ def measure_server_core_increase(results: Results) -> float | None:
     scenario = results.scenario
     start_s, end_s = scenario.flood[0].interval_s if scenario.flood else (0, 0)
     edges_s = numpy.array([start_s - CPU_BASELINE_S, start_s, min(end_s, scenario.duration_s)], float)
-    if edges_s[0] < 0 or edges_s[2] <= start_s:
+    if edges_s[0] < scenario.get_first_sample_time_s() or edges_s[2] <= start_s:
         return None
     cores = numpy.zeros(2)
     for machine, role in itertools.product(results.machines, ("server", "application")):

@@ -315,6 +315,11 @@ class Scenario:
         for flood in self.list_forged_floods():
             flood.rate_pps *= factor
 
+    def get_first_sample_time_s(self) -> float:
+        """Negative if the baseline of the servers' CPU starts before t = 0."""
+        has_baseline = self.pass_.max_server_core_increase is not None and self.flood
+        return min(0, self.flood[0].interval_s[0] - CPU_BASELINE_S) if has_baseline else 0
+
     def get_peak_arrival_rate(self) -> float:
         return max((rate for _, rate in self.clients.arrival_rate), default=0)
 

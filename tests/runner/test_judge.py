@@ -8,6 +8,7 @@ import numpy
 import pytest
 
 from runner.client_records import CONNECTION_LAYOUT, REQUEST_LAYOUT, ClientRecords, Kind, Outcome
+from runner.dpdk_demo import is_overloaded
 from runner.figures import compute_poisson_quantile
 from runner.html_report import render_html_report
 from runner.leaks import count_leaked_syns
@@ -593,3 +594,11 @@ def test_every_second_must_be_screened(run, leak_time_s, leak_count, failed_name
         for time_s in numpy.arange(0, DURATION_S, 0.5)
     ]
     assert run.check_failures(*failed_names).figures.memif_flood.screened_share > 0.998
+
+
+def test_demo_reduces_the_load_only_after_a_run_that_was_merely_slow(run):
+    assert not is_overloaded(run.judge())
+    run.delay_responses(slice(0, 1000), is_impaired=False)
+    assert is_overloaded(run.judge())
+    run.connections["outcome"][FIRST_SESSION] = Outcome.RESET
+    assert not is_overloaded(run.judge())

@@ -85,8 +85,10 @@ def test_scaling_covers_bots_and_limits_and_bots_are_not_forged():
     assert (scaled.fleet.max_source_connection_rate, scaled.pass_.max_server_core_increase) == (0.5, 0.2)
     assert (scaled.flood[0].rate_pps, scaled.flood[0].idle_duration_s) == (100, 1)
     assert scaled.get_peak_flood_rate() == 0
-    with pytest.raises(InputError, match=re.escape("needs a flood[0] that starts from 4 s on")):
-        load_scenario(DEMO_PATH, [*overrides, "flood.0.interval_s=[3, 8]"])
+    with pytest.raises(InputError, match=re.escape("max_server_core_increase needs a flood[0]")):
+        load_scenario(DEMO_PATH, [*overrides, "flood=[]"])
+    assert scaled.get_first_sample_time_s() == 0
+    assert load_scenario(DEMO_PATH, [*overrides, "flood.0.interval_s=[1, 8]"]).get_first_sample_time_s() == -3
 
 
 def test_mixed_flood_keeps_its_shares_at_another_rate():

@@ -23,7 +23,7 @@ LAB_RUN = SCENARIO_DIRECTORY.parent / "run"
 TIMEOUT_S = 600
 IS_SANITIZED = bool(os.environ.get("SYNTICK_SANITIZERS"))
 # Simulated nodes cannot pass these. tests/linux runs them.
-LINUX_SCENARIO_NAMES = ("mixed-flood", "moved-flows", "target-size")
+LINUX_SCENARIO_NAMES = ("moved-flows", "target-size")
 # Sanitized binaries are too large and too slow for the long runs and the large fleets.
 SCENARIO_NAMES = (
     ["demo", "rotation-blocked"]
@@ -49,6 +49,7 @@ EXPECTED_PROMISES = {
     "large-fleet": "P1 P2 P4 P6",
     "line-rate": "P1 P4 P6",
     "machines": "P1 P2 P4",
+    "mixed-flood": "P1 P2 P3 P4",
     "one-filter": "P1 P2 P4",
     "rotation": "P1 P2 P4 P5 P6",
     "rotation-emergency": "P4 P5",
@@ -58,7 +59,10 @@ SCALE = 0.001 if IS_SANITIZED else 0.004
 # Random bursts must stay small beside a connection limit.
 LARGER_SCALES = {"full-servers": 1 / 30}
 # Tests share their cores, so they assert nothing about speed.
-SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
+SPEED_CRITERIA = (
+    "max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores",
+    "max_server_core_increase",
+)
 # Long rounds wake the servers less often, which is most of the CPU of a scaled-down run.
 ROUTER_ROUND_US = 1000
 EXTRA_OVERRIDES = {
@@ -68,6 +72,12 @@ EXTRA_OVERRIDES = {
     "faults-at-peak": ['lab.nodes="simulated"'],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
+    # A ring holds 0.8 s, as for one-filter. A feed that stalls for 1 s rightly suspends the screening, so
+    # the test judges the whole run's share.
+    "mixed-flood": [
+        'lab.nodes="simulated"', "fleet.peers=true", "peak_flood_pps=9e6", "pass.min_handshakes_in_flight=1",
+        "pass.min_flood_screened=0",
+    ],
     # One dead session in 2,900 matches a live cookie by chance and gets no reset. To tell that from a
     # violation of 99%, the restarted server needs over 200 sessions.
     "no-filter": ["sessions.count=3_600_000"],
@@ -195,6 +205,8 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     assert "violated" not in verdicts.values()
     expected_verdicts = dict.fromkeys(EXPECTED_PROMISES.get(name, DEFAULT_PROMISES).split(), "held")
     assert verdicts.items() >= expected_verdicts.items()
+    if name == "mixed-flood":
+        assert report["figures"]["memif_flood"]["screened_share"] > 0.5
 
 
 @pytest.mark.slow
@@ -378,9 +390,9 @@ def test_rehash_breaks_sessions_that_nothing_forwards(tmp_path):
 @pytest.mark.slow
 @pytest.mark.sanitized
 def test_simulated_peers_forward_moved_sessions_and_feed_the_filter(tmp_path):
-    path = write_scenario(tmp_path, make_event(1, "insert", "filter"), make_event(3, "remove", "server"),
+    path = write_scenario(tmp_path, make_event(0, "insert", "filter"), make_event(3, "remove", "server"),
                           '[[event]]\nat_s = 2\naction = "rehash"\n')
-    floods = '[{kind="ack", interval_s=[0, 4], rate_pps=30_000, sent_twice=true}]'
+    floods = '[{kind="ack", interval_s=[0, 4], rate_pps=30_000}]'
     report = run_lab(tmp_path, path, "--set=fleet={servers=3, peers=true, hashes_ingress_port=true}",
                      "--set=sessions.count=200", f"--set=flood={floods}")
     assert report["counters"]["filter"]["packets.screened"] > 0

@@ -2,7 +2,7 @@
 //                     [--bundle-size BYTES] [--datagrams-per-send N] [--listen ADDRESS]
 //                     [--first-shard I --shard-count N] [--inventory-host ADDRESS]...
 //
-// Runs the plan's [clients], [sessions] and probe entries, and writes clients/records.hpp to DIRECTORY.
+// Runs the plan's [clients], [sessions], probes and bots, and writes clients/records.hpp to DIRECTORY.
 // Worker i owns the addresses of shard first-shard + i. The shard flags split the clients over processes.
 //
 // Commands, in this order:
@@ -17,8 +17,9 @@
 //   {"event":"finished","cpu_seconds":S,COUNTERS}  all records are written; the process exits
 // COUNTERS are totals: attempts, attempts_succeeded (within 3 s), attempts_late, attempts_failed, probes,
 // probes_succeeded, requests, responses, broken_connections, half_accepted, packets_sent, packets_received,
-// forged_syn_acks, forged_syn_acks_checked, invalid_packets, socket_drops, sessions_failed; and the gauges
-// sessions_open, connections_open and handshakes_in_flight (cookie issued, completion not yet sent).
+// forged_syn_acks, forged_syn_acks_checked, invalid_packets, socket_drops, sessions_failed, bots,
+// bots_connected; and the gauges sessions_open, connections_open and handshakes_in_flight (cookie issued,
+// completion not yet sent).
 #pragma once
 
 namespace CLI {
