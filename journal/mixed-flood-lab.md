@@ -40,7 +40,9 @@ mixed 70 M needs 4.2, and gets 6.
 | Change | Effect |
 |---|---|
 | The spare's workers idle on the hosts' CPUs, and move to the polling ones when the router selects it | At niceness 19 they woke 12,000 times a second on those CPUs, and kept that niceness after the takeover. Not measured apart. |
-| The `syntick server` processes run under `SCHED_IDLE` | 20 servers with `peer` on 3 CPUs: the attempts' p99 fell from 88 to 14 ms, and the requests' from 55 to 9.6. |
+| The `syntick server` processes run under `SCHED_IDLE` | 20 servers with `peer` on 3 CPUs: the attempts' p99 fell from 88 to 14 ms, and the requests' from 55 to 9.6. **At full size it starved the feeds, and the filter rightly screened nothing.** |
+| Only their threads for requests, searches and listings do | With a third more load: 18 ms, against 1,393 without it. Kept. |
+| Instead, a time slice of 10 ms for all their threads, which others preempt | 1,206 ms. They need less CPU at that moment, not later CPU. |
 
 All daemons start together and get the runner's requests together, so they also wake together. A real host has an idle core for that, but here the players'
 packets waited for whole time slices behind them. Their CPU time still counts for `max_server_core_increase`.
@@ -49,4 +51,7 @@ packets waited for whole time slices behind them. Their CPU time still counts fo
 
 With 99.6% screened, eight servers still took 1.07 more cores. Each forged ACK that reached one cost a [search](dead-session-search.md) of 0.45 ms, and the first 7,000 on each
 server all had the budget for it. Repeated ACKs were the first guess, and wrong: 1,000 random ones a second caused 5,096 searches in 8 s.
-The filter's budget for unknown segments is now a fixed rate, where it was one in 256.
+The filter's budget for unknown segments is now a fixed rate, where it was one in 256, and bare ACKs get 2.5% of a core.
+
+A run then failed with 2 forged accepts of 15,000 delivered ACKs, which looked like a connection that opened twice. The judge was wrong: a screening filter passes
+every ACK whose cookie is valid, so it had made 25 M guesses. Screened ACKs now count in N. **Screening does not lower the rate of forged accepts.**

@@ -248,7 +248,10 @@ class Analysis:
         accepts = int(sum(counters.get(accept_name, 0) for counters in totals)) - genuine_count
         segment_count = int(sum(counters.get(segment_name, 0) for counters in totals))
         genuine_segment_count = int(connections["sent_segment_count"][is_on_surviving_server].sum())
-        delivered = max(0, min(self._count_sent_packets("ack"), segment_count - genuine_segment_count))
+        # A screening filter passes each forged ACK whose cookie is valid, so all that it checks are guesses.
+        screened_count = results.sum_node_counters("filter")["packets.screened"]
+        forged_count = max(0, segment_count - genuine_segment_count) + screened_count
+        delivered = min(self._count_sent_packets("ack", screened_count), forged_count)
         limit = compute_poisson_quantile(delivered * 2**self._criteria.max_forged_accept_log2)
         timeouts = int(sum(counters.get("connections_closed.timeout", 0) for counters in totals))
         return Forgeries(delivered, max(accepts, 0), limit, timeouts)
@@ -288,10 +291,10 @@ class Analysis:
             is_exempt |= is_within(records["scheduled_s"], start_s, end_s)
         return is_exempt
 
-    def _count_sent_packets(self, kind: str) -> int:
-        """Of those on memif, at most as many as went on to the servers."""
+    def _count_sent_packets(self, kind: str, screened_count: int = 0) -> int:
+        """Of those on memif, at most as many as went on to the servers, plus `screened_count`."""
         floods, memif = enumerate(self.results.scenario.flood), self.results.sum_memif_counters()
-        return min(memif[f"flood_offered.{kind}"], count_sent_to_servers(memif)) + sum(
+        return min(memif[f"flood_offered.{kind}"], count_sent_to_servers(memif) + screened_count) + sum(
             self.results.count_flood_packets(index)[1] for index, flood in floods if flood.kind == kind
         )
 

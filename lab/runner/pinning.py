@@ -21,6 +21,8 @@ FORWARDING_CORE_COUNT = 2
 MIN_PINNED_MEMIF_RATE = 1_000_000
 # Makes the scheduler move other programs' threads off a queue's CPU.
 QUEUE_NICENESS = -10
+# Of `syntick server`: requests, searches and listings. A starved feed would suspend the filters' screening.
+BATCH_THREAD_NAMES = ("syntick", "admission", "connections")
 
 
 @dataclass
@@ -89,8 +91,9 @@ def demote_server_daemons(processes: list[Process]) -> None:
     """A real server's daemon finds an idle core. Here all wake together, and every packet would wait."""
     for process in (item for item in processes if item.role == "server"):
         for thread_id in _list_threads(process):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if Path(f"/proc/{thread_id}/comm").read_text().strip() in BATCH_THREAD_NAMES:
+                    os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
 
 
 def separate_hosts(nodes: list[LinuxNode], processes: list[Process], cpus: DpdkCpus) -> None:

@@ -602,3 +602,11 @@ def test_demo_reduces_the_load_only_after_a_run_that_was_merely_slow(run):
     assert is_overloaded(run.judge())
     run.connections["outcome"][FIRST_SESSION] = Outcome.RESET
     assert not is_overloaded(run.judge())
+
+
+def test_acks_that_a_filter_screened_count_as_guesses(run):
+    run.server_counters["packets.segment"] = 100
+    run.server_counters["connections_accepted"] += 2
+    run.check_failures("forged accepts", violated="P3")
+    run.machine.node_totals.append(NodeTotals("filter", 0, {"packets.screened": 2 * FLOOD_PACKET_COUNT}))
+    assert run.check_failures().figures.forgeries.acks_delivered == FLOOD_PACKET_COUNT
