@@ -34,7 +34,8 @@ ConnectionOutcome get_outcome(TcpEvents events) {
 }  // namespace
 
 ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& delay_queue, RecordSink& sink,
-                       ClientCounters& counters, int64_t now_ns, size_t expected_connection_count)
+                       ClientCounters& counters, int64_t now_ns, size_t expected_connection_count,
+                       size_t expected_total_count)
     : population_(population),
       plan_(population.get_plan()),
       shard_(shard),
@@ -45,7 +46,7 @@ ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& de
       random_(make_random(plan_, RandomStream::kClientHost, shard.index)),
       table_(expected_connection_count),
       timers_(now_ns / kNanosecondsPerMillisecond, expected_connection_count),
-      ports_(population.get_address_count()),
+      ports_(population.get_address_count(), expected_total_count),
       bot_address_bits_(std::ranges::all_of(plan_.floods, &FloodPlan::is_forged) ? 0 : kBotAddressBitCount),
       expected_bytes_(UINT16_MAX),
       packet_buffer_(kMaxHeadersSize + UINT16_MAX) {

@@ -25,9 +25,11 @@ struct SessionRequest {
 
 class ClientHost {
  public:
-  // The references must outlive the host.
+  // The references must outlive the host. The expected counts are of connections at once, and in the whole
+  // run.
   ClientHost(const Population& population, Shard shard, DelayQueue& delay_queue, RecordSink& sink,
-             ClientCounters& counters, int64_t now_ns, size_t expected_connection_count = 0);
+             ClientCounters& counters, int64_t now_ns, size_t expected_connection_count = 0,
+             size_t expected_total_count = 0);
 
   // Sets the monotonic time of the following calls, and runs the timers that have expired.
   void advance_time(int64_t now_ns);

@@ -22,11 +22,27 @@ HugePageVector<uint32_t> select_sessions(const HugePageVector<SessionTuple>& ses
   return indexes;
 }
 
-// A generous estimate for one shard, so that the connection table does not pause the worker to grow.
-size_t estimate_transient_connection_count(const Plan& plan, uint32_t shard_count) {
-  constexpr double kOverheadS = 3;  // handshake and TIME_WAIT
+// Generous, so that no table or buffer pauses the worker to grow.
+size_t estimate_shard_share(double count, uint32_t shard_count) {
   constexpr double kShardImbalance = 1.5;
   constexpr double kMaxCount = 1 << 24;
+  return static_cast<size_t>(std::min(count * kShardImbalance / shard_count, kMaxCount));
+}
+
+double count_scheduled_connections(const Plan& plan) {
+  double count = 0;
+  double end_s = plan.duration_s;
+  for (auto step = plan.clients.arrival_rate.rbegin(); step != plan.clients.arrival_rate.rend(); ++step) {
+    count += step->rate * std::max(end_s - step->start_s, 0.0);
+    end_s = std::min(end_s, step->start_s);
+  }
+  for (const FloodPlan& flood : plan.floods)
+    count += flood.is_forged() ? 0 : flood.count_due_packets(kMaxPlanTimeS);
+  return count;
+}
+
+size_t estimate_transient_connection_count(const Plan& plan, uint32_t shard_count) {
+  constexpr double kOverheadS = 3;  // handshake and TIME_WAIT
   double count = 0;
   for (const RateStep& step : plan.clients.arrival_rate) {
     count = std::max(count, step.rate * std::min(plan.clients.lifetime_s + kOverheadS, plan.duration_s));
@@ -37,7 +53,7 @@ size_t estimate_transient_connection_count(const Plan& plan, uint32_t shard_coun
       count += std::min(flood.count_due_packets(kMaxPlanTimeS),
                         flood.rate_pps * (flood.idle_duration_s + kOverheadS));
   }
-  return static_cast<size_t>(std::min(count * kShardImbalance / shard_count, kMaxCount));
+  return estimate_shard_share(count, shard_count);
 }
 
 }  // namespace
@@ -52,10 +68,13 @@ ClientWorker::ClientWorker(const ClientContext& context, const UdpSocket& socket
       session_indexes_(select_sessions(context.sessions, shard_)),
       connection_schedule_(context.population),
       request_schedule_(plan_, session_indexes_, make_random(plan_, RandomStream::kRequests, shard_index)),
-      sink_(context.output_directory, shard_index, context.report_completion),
+      sink_(context.output_directory, shard_index, context.report_completion,
+            estimate_shard_share(count_scheduled_connections(plan_), context.shard_count),
+            estimate_shard_share(plan_.sessions.request_rate * plan_.duration_s, context.shard_count)),
       delay_queue_(get_monotonic_ns()),
       host_(context.population, shard_, delay_queue_, sink_, counters, get_monotonic_ns(),
-            session_indexes_.size() + estimate_transient_connection_count(plan_, context.shard_count)),
+            session_indexes_.size() + estimate_transient_connection_count(plan_, context.shard_count),
+            estimate_shard_share(count_scheduled_connections(plan_), context.shard_count)),
       reader_(socket),
       writer_(socket, static_cast<uint32_t>(Route::kToClient), context.options.datagrams_per_send) {}
 

@@ -11,7 +11,8 @@ namespace syntick::lab {
 // Gives out the least recently used free port of each address: first the unused ones in ascending order.
 class PortAllocator {
  public:
-  explicit PortAllocator(uint32_t address_count) : addresses_(address_count) {}
+  explicit PortAllocator(uint32_t address_count, size_t expected_release_count = 0)
+      : addresses_(address_count), released_ports_(expected_release_count) {}
 
   bool has_free_port(uint32_t address_index) const {
     const AddressPorts& ports = addresses_[address_index];

@@ -19,7 +19,7 @@ struct PooledQueue {
 template <class Value>
 class QueuePool {
  public:
-  QueuePool() { nodes_.prefault_memory(1); }
+  explicit QueuePool(size_t expected_count = 0) { nodes_.prefault_memory(expected_count + 1); }
 
   const Value& get_front(const PooledQueue& queue) const { return nodes_[queue.head].value; }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <vector>
 
 #include "clients/records.hpp"
 
@@ -20,11 +21,13 @@ class RecordSink {
 
 using CompletionHandler = std::function<void(uint32_t flood_index, PacketView packet)>;
 
-// Writes one shard's record files. Throws if a write fails.
+// Writes one shard's record files. Throws if a write fails. A write can stall the worker for tens of
+// milliseconds (journal/mixed-flood-lab.md), so the expected records stay in memory until the end.
 class FileRecordSink final : public RecordSink {
  public:
   FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index,
-                 CompletionHandler handle_completion);
+                 CompletionHandler handle_completion, size_t expected_connection_count,
+                 size_t expected_request_count);
 
   void write_connection(const ConnectionRecord& record) override;
   void write_request(const RequestRecord& record) override;
@@ -32,6 +35,8 @@ class FileRecordSink final : public RecordSink {
   void close_files();
 
  private:
+  std::vector<char> connection_buffer_;
+  std::vector<char> request_buffer_;
   std::ofstream connection_file_;
   std::ofstream request_file_;
   CompletionHandler handle_completion_;
