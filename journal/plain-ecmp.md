@@ -57,7 +57,9 @@ The examples are 399 lines, `install-keyring` included. `tests/linux/test_live_f
 new sessions a second and 60 to 240 open ones. Linux's hash policy 1 stands in for a hash of the ingress port: it uses the client socket's random hash for a direct packet and the
 5-tuple's for one from the filter. No session ended and no client failed in the rollout, `insert`, `remove`, a drain and reboot of every server, or the doubling.
 A fourth server had clients of both families 1.3 to 2.3 s after its keyring arrived (median 1.7 s, four runs with each router, on four busy cores). That includes the
-poll of the keyring, once a second, and the peers' feeds.
+poll of the keyring, once a second, and the peers' feeds. With a first keyring file polled every 100 ms, and an announcement at once instead of at the next 500 ms, a rebooted
+server took 0.39 to 0.91 s (four runs with each router, on three busy cores). The two changes were not timed apart. Those runs first waited for the server's BGP session;
+without that wait it was 0.45 to 2.0 s behind BIRD and 1.5 to 13 s behind FRR, presumably the speakers' time to reconnect.
 
 | The audit, under 2,500 SYN/s | With the scripts | Now |
 |---|---|---|
@@ -67,7 +69,7 @@ poll of the keyring, once a second, and the peers' feeds.
 ## What it costs
 
 - A fleet without `peer` needs a router that keeps flows, and the example no longer is one.
-- A host that boots while the router still has its route resets what reaches it before its daemon. The scripts dropped those packets with a boot unit.
+- A host that boots while the router still has its route resets what reaches it before its daemon. The scripts dropped those packets with a boot unit, and [a guard](reset-guard.md) later replaced it.
 - BIRD merges at most 255 paths, where a group held 600 servers.
 - A restart of the router's BIRD stalls the service for the 1 to 4 s until its sessions are back. The groups outlasted it.
 - A session on a port that is not a service is not forwarded, so a change of servers may reset it.
