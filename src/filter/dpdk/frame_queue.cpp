@@ -69,7 +69,7 @@ void FrameQueue::fill_batch(Batch& batch, PrefetchQueue& prefetches) {
 uint32_t FrameQueue::steal_frames(std::span<rte_mbuf*> frames) {
   for (size_t remaining_count = other_rings_.size(); remaining_count != 0; --remaining_count) {
     if (ReceiveRing& ring = *other_rings_[victim_index_]; ring.allows_stealing(now_ns_)) {
-      const void* predictions[ReceiveRing::kMaxRefillCount];  // unused: any worker may get those frames
+      void* predictions[ReceiveRing::kMaxRefillCount];  // unused: any worker may get those frames
       if (const uint32_t count = ring.receive_frames(frames, predictions, now_ns_).frame_count) return count;
     }
     if (++victim_index_ == other_rings_.size()) victim_index_ = 0;

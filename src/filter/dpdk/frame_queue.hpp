@@ -67,7 +67,7 @@ class FrameQueue {
   int64_t next_steal_ns_ = 0;
   uint32_t next_index_ = 0;  // in `batches_`
   Batch batches_[2]{};
-  const void* predicted_buffers_[ReceiveRing::kMaxRefillCount + PrefetchQueue::kStepSize]{};
+  void* predicted_buffers_[ReceiveRing::kMaxRefillCount + PrefetchQueue::kStepSize]{};
 };
 
 }  // namespace syntick

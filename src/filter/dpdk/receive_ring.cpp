@@ -3,7 +3,6 @@
 #include <rte_ethdev.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace syntick {
 namespace {
@@ -19,7 +18,7 @@ ReceiveRing::ReceiveRing(uint16_t port_id, uint16_t index, rte_mempool* pool, ui
       pool_(pool),
       refills_(std::max(descriptor_count, 2 * kPredictionDistance)) {}
 
-ReceiveRing::Counts ReceiveRing::receive_frames(std::span<rte_mbuf*> frames, const void** predictions,
+ReceiveRing::Counts ReceiveRing::receive_frames(std::span<rte_mbuf*> frames, void** predictions,
                                                 int64_t now_ns) {
   if (is_locked_.test_and_set(std::memory_order_acquire)) return {};
   rte_mempool_cache* cache = rte_mempool_default_cache(pool_, rte_lcore_id());
@@ -41,13 +40,13 @@ ReceiveRing::Counts ReceiveRing::receive_frames(std::span<rte_mbuf*> frames, con
   return {end, refill_count};
 }
 
-void ReceiveRing::record_refills(void* const* buffers, uint32_t count, const void** predictions) {
+void ReceiveRing::record_refills(void* const* buffers, uint32_t count, void** predictions) {
   const auto size = static_cast<uint32_t>(refills_.size());
   const auto wrap_index = [size](uint32_t index) { return index < size ? index : index - size; };
   for (uint32_t first = 0, run_size = 0; first < count; first += run_size) {
     const uint32_t predicted_index = wrap_index(oldest_refill_index_ + kPredictionDistance);
     run_size = std::min(count - first, size - std::max(oldest_refill_index_, predicted_index));
-    std::memcpy(&refills_[oldest_refill_index_], buffers + first, run_size * sizeof(void*));
+    std::copy_n(buffers + first, run_size, &refills_[oldest_refill_index_]);
     std::copy_n(&refills_[predicted_index], run_size, predictions + first);
     oldest_refill_index_ = wrap_index(oldest_refill_index_ + run_size);
   }

@@ -29,11 +29,11 @@ class alignas(64) ReceiveRing {
   // Fills `frames` up to less than kMinBurstSize from their end, unless the ring runs empty or another worker
   // is polling it. Writes up to kMaxRefillCount mbufs to `predictions`, in which later frames will probably
   // arrive.
-  Counts receive_frames(std::span<rte_mbuf*> frames, const void** predictions, int64_t now_ns);
+  Counts receive_frames(std::span<rte_mbuf*> frames, void** predictions, int64_t now_ns);
   bool allows_stealing(int64_t now_ns) const { return steal_policy_.allows_stealing(now_ns); }
 
  private:
-  void record_refills(void* const* buffers, uint32_t count, const void** predictions);
+  void record_refills(void* const* buffers, uint32_t count, void** predictions);
 
   StealPolicy steal_policy_;
   alignas(64) std::atomic_flag is_locked_;
@@ -43,7 +43,7 @@ class alignas(64) ReceiveRing {
   // The ring's mbufs, which it returns in the order in which the driver took them from the mempool's cache.
   // After a lap of a long ring they have left the CPU's caches, and the driver would wait for each
   // (journal/dpdk-memory.md). A wrong entry costs only time.
-  std::vector<const void*> refills_;
+  std::vector<void*> refills_;
   uint32_t oldest_refill_index_ = 0;
 };
 

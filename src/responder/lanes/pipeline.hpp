@@ -86,8 +86,8 @@ class Pipeline {
   SYNTICK_INLINE void prefetch_packets() {
     if (job_.prefetch_queue == nullptr) return packet_prefetcher_.prefetch_step();
     // A chunk has ten of these calls, and the transport's own passes prefetch the rest.
-    if (kChunkSize >= 16 * PrefetchQueue::kStepSize || (is_prefetch_due_ = !is_prefetch_due_))
-      job_.prefetch_queue->prefetch_step();
+    is_prefetch_due_ = kChunkSize >= 16 * PrefetchQueue::kStepSize || !is_prefetch_due_;
+    if (is_prefetch_due_) job_.prefetch_queue->prefetch_step();
   }
 
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {

@@ -16,8 +16,8 @@ struct PrefetchQueue {
     const Entry* end = nullptr;
   };
 
-  List<PacketView> frames;    // two cache lines hold the headers of a SYN and of its reply
-  List<const void*> buffers;  // the transport's own two lines for each frame
+  List<PacketView> frames;  // two cache lines hold the headers of a SYN and of its reply
+  List<void*> buffers;      // the transport's own two lines for each frame
 
   template <bool kHasSecondFrameLine = true>
   SYNTICK_INLINE void prefetch_step() {
@@ -29,7 +29,7 @@ struct PrefetchQueue {
       }
       frames.next = next + kStepSize;
     }
-    if (const void* const* next = buffers.next; next < buffers.end) {
+    if (void* const* next = buffers.next; next < buffers.end) {
       SYNTICK_UNROLL
       for (uint32_t index = 0; index < kStepSize; ++index)
         asm volatile("prefetcht1 (%0); prefetcht1 64(%0)" : : "r"(next[index]));
