@@ -29,6 +29,27 @@ The estimate counted what each design change deletes, and took what it adds for 
 
 [One sequence number](one-sequence-number.md) and the hooks of [session forwarding](session-directory.md) added the rest. The server ended at about 14,250 lines.
 
+## A second attempt
+
+A reading of every file for what could go, without a change of behaviour, found 290 lines, or 2%:
+
+| Change | Lines in `src/server` |
+|---|---|
+| One function each to list TCP sockets, request a netlink object, set a socket option, find a free hook priority and map a program's array; two wrapper classes and unused counters gone. About 120 lines of it came back in `src/base` and `src/bpf`. | -174 |
+| One helper for the verifier's test of an array lookup, instead of a branch in most BPF functions | -118 |
+
+The fixes and features of the same days added more, and the server ended at about 14,700 lines, of which 4,000 are blank, comments or includes. A search for repeated passages finds no copied logic. What is left to delete
+is behaviour that the manual promises:
+
+| Promise | About |
+|---|---|
+| The host's firewall judges a cookie's SYN, also beside NAT and for a published port | 2,900 lines |
+| The self-test, and the diagnosis of a host | 2,500 |
+| Replies follow the host's routes and rules | 750 |
+| Draining and announcing | 600 |
+
+libnftables would replace about 130 lines of netlink, but it is under the GPL, and syntick is not.
+
 ## What the guests found
 
 A refusal is a state in which the server admits no cookie, so each cause that can imitate one is a new way to reset clients. A full conntrack table looked to the
