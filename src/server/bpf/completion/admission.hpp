@@ -7,7 +7,7 @@
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/old_sockets.hpp"
 #include "server/bpf/completion/records.hpp"
-#include "server/bpf/syn/congestion.hpp"
+#include "server/bpf/load/congestion.hpp"
 
 namespace syntick::server {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "probe/bpf.hpp"
-#include "server/bpf/syn/flood_holds.hpp"
+#include "server/bpf/load/flood_holds.hpp"
 
 namespace syntick::server {
 

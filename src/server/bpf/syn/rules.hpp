@@ -4,10 +4,10 @@
 #include "server/bpf/kernel/accept_queues.hpp"
 #include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/kernel/sockets.hpp"
+#include "server/bpf/load/congestion.hpp"
 #include "server/bpf/packet/floods.hpp"
 #include "server/bpf/packet/leased_keys.hpp"
 #include "server/bpf/packet/routes.hpp"
-#include "server/bpf/syn/congestion.hpp"
 
 namespace syntick::server {
 

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "server/bpf/kernel/accept_queues.hpp"
+#include "server/bpf/load/flood_holds.hpp"
 #include "server/bpf/packet/client_hash.hpp"
-#include "server/bpf/syn/flood_holds.hpp"
 
 namespace syntick::server {
 
