@@ -209,7 +209,10 @@ bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fing
   }
   Entry* slot = own_slot != nullptr ? own_slot : closed_slot;
   if (slot == nullptr && owner_count >= kMaxOwnerCount) return true;
-  if (slot == nullptr) slot = allocate_slot(fingerprint);
+  if (slot == nullptr) {
+    add_fingerprint_(fingerprint);
+    slot = allocate_slot(fingerprint);
+  }
   if (slot == nullptr) return false;
   write_entry(
       *slot,

@@ -33,7 +33,11 @@ class SessionTable {
 
   // For a filter, which asks only whether any server has a session: each owner of a flow gets an entry, so
   // that no order of claims can lose one, and the retention counts from a session's end.
-  void keep_all_owners() { keeps_all_owners_ = true; }
+  // `add_fingerprint` is called before each new entry is stored.
+  void keep_all_owners(std::function<void(uint64_t)> add_fingerprint = [](uint64_t) {}) {
+    keeps_all_owners_ = true;
+    add_fingerprint_ = std::move(add_fingerprint);
+  }
 
   void set_server_id(Owner owner, ServerId id) { server_ids_[owner] = id; }
 
@@ -83,6 +87,7 @@ class SessionTable {
   ServerId server_ids_[kOwnerCount] = {};
   int64_t retention_s_ = INT32_MAX;
   bool keeps_all_owners_ = false;
+  std::function<void(uint64_t)> add_fingerprint_;
   Counts counts_[kOwnerCount];
   std::bitset<kOwnerCount> to_mark_, to_close_, to_remove_;
   size_t sweep_index_ = 0;

@@ -59,16 +59,10 @@ SYNTICK_INLINE uint64_t compute_fingerprint(const SipKey& key, const Flow& flow)
 // A table has a multiple of this many buckets.
 inline constexpr uint32_t kBucketsPerPage = 4096 / sizeof(Bucket);
 
-// `tag` is a fingerprint without its kTagShift lowest bits. `Word` is uint32_t or a vector of them.
-template <class Word>
-SYNTICK_INLINE Word select_other_bucket(Word index, Word tag) {
-  return index ^ (tag | 1) % kBucketsPerPage;
-}
-
 // An entry is in the bucket of its fingerprint's lowest bits, or in this one. `word` is either of the two.
 // Both buckets share a page, because a TLB miss costs more than the rest of an access.
 SYNTICK_INLINE uint32_t get_other_bucket_index(uint32_t index, uint64_t word) {
-  return select_other_bucket<uint32_t>(index, word >> kTagShift);
+  return index ^ (word >> kTagShift | 1) % kBucketsPerPage;
 }
 
 SYNTICK_INLINE Entry* find_entry(Bucket& bucket, uint64_t fingerprint) {

@@ -36,7 +36,10 @@ class Filter {
   void set_sample_ring(SampleRing& ring) { sampler_.set_ring(ring); }
 
   // See Responder::set_prefetch_queue().
-  void set_prefetch_queue(PrefetchQueue* queue) { responder_.set_prefetch_queue(queue); }
+  void set_prefetch_queue(PrefetchQueue* queue) {
+    responder_.set_prefetch_queue(queue);
+    screen_.set_prefetch_queue(queue);
+  }
   // Lets replies overwrite their SYNs; see Responder::process_in_place().
   void allow_in_place_replies() { allows_in_place_replies_ = true; }
   const ServiceSet& get_services() const { return responder_.get_services(); }

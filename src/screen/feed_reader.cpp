@@ -9,7 +9,8 @@ using directory::PeerState;
 
 FeedReader::FeedReader(ScreeningState& state, ScreeningTables& tables)
     : state_(state), tables_(tables), table_(tables.sessions, tables.hash_key) {
-  table_.keep_all_owners();
+  table_.keep_all_owners(
+      [&tables](uint64_t fingerprint) { SessionSummary::add_fingerprint(tables.summary, fingerprint); });
   table_.set_retention_ms(kRetentionMs);
   subscriber_.set_filter_handler([this](Owner owner, directory::FilterMessage& message) {
     std::visit([&](auto& body) { handle_message(owner, body); }, message);
@@ -18,7 +19,7 @@ FeedReader::FeedReader(ScreeningState& state, ScreeningTables& tables)
 
 void FeedReader::update_state(std::span<const Endpoint> configured, std::span<const BaseKey> keys,
                               int64_t now_ms) {
-  constexpr uint32_t kSweepPartCount = 100;  // one pass in 10 s
+  constexpr uint32_t kSweepPartCount = 300;  // one pass in 30 s
   if (!keys.empty() && !std::ranges::equal(keys, keys_)) {
     keys_.assign(keys.begin(), keys.end());
     tls_.set_keys(keys);
@@ -38,6 +39,9 @@ void FeedReader::update_state(std::span<const Endpoint> configured, std::span<co
   }
   state_.complete_until_ms = complete_until_ms;
   table_.sweep_part(kSweepPartCount);
+  const size_t page_count = tables_.sessions.size() / directory::kBucketsPerPage;
+  for (size_t count = page_count / kSweepPartCount + 1; count != 0; --count)
+    SessionSummary::rebuild_page(tables_.summary, tables_.sessions, next_page_index_++ % page_count);
 }
 
 FeedReport FeedReader::make_report() const {

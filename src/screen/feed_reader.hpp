@@ -49,6 +49,7 @@ class FeedReader {
   std::vector<directory::PeerState> peer_states_;  // from which `servers_` was selected
   bool has_new_list_ = false;
   ServerSet servers_;
+  size_t next_page_index_ = 0;
 };
 
 }  // namespace syntick

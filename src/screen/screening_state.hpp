@@ -8,18 +8,22 @@
 #include "responder/standby.hpp"
 #include "screen/flooded_flows.hpp"
 #include "screen/recent_handshakes.hpp"
+#include "screen/session_summary.hpp"
 
 namespace syntick {
 
 struct ScreeningTables {
   // `size_mib` is a power of two, and at least 2.
   ScreeningTables(uint32_t size_mib, const SipKey& key)
-      : hash_key(key), sessions((size_t{size_mib} << 20) / sizeof(directory::Bucket)) {}
+      : hash_key(key),
+        sessions((size_t{size_mib} << 20) / sizeof(directory::Bucket)),
+        summary(sessions.size()) {}
 
   RecentHandshakes& get_handshakes() { return handshakes_.front(); }
 
   const SipKey hash_key;
   HugePageVector<directory::Bucket> sessions;  // one SessionTable writes it
+  HugePageVector<SharedWord<uint32_t>> summary;
   FloodedFlows flooded_flows;
 
  private:

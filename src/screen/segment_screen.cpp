@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <cstring>
 #include <utility>
 
 #include "packet/parse.hpp"
@@ -18,7 +19,7 @@ constexpr uint32_t kMinLaneSegmentCount = 4;
 struct SegmentList {
   static constexpr uint32_t kWordCount = kMaxBatchSize / 64;
 
-  PacketView packets[kMaxBatchSize];
+  PacketView packets[kMaxBatchSize];  // only for the lanes
   uint16_t indexes[kMaxBatchSize];
   uint32_t fingerprints[2][kMaxBatchSize];
   uint64_t session_bits[kWordCount];
@@ -38,7 +39,7 @@ struct SegmentList {
   uint64_t get_unknown_bits(uint32_t word) const { return ~(session_bits[word] | handshake_bits[word]); }
 };
 
-enum ListIndex : uint8_t { kIpv4List, kIpv6List, kGeneralList, kListCount };
+enum ListIndex : uint8_t { kIpv4List, kIpv6List, kListCount };
 
 // For a packet that the responder has found well-formed, except perhaps for its TCP options.
 Segment parse_headers(PacketView packet) {
@@ -49,7 +50,10 @@ Segment parse_headers(PacketView packet) {
 
 const uint8_t* find_tcp_header(PacketView packet) {
   if (packet.data[0] >> 4 == 4) return packet.data + 4 * (packet.data[0] & 0x0f);
-  return packet.data + (packet.data[6] == kProtocolTcp ? kIpv6HeaderSize : parse_headers(packet).tcp_offset);
+  if (packet.data[6] == kProtocolTcp) return packet.data + kIpv6HeaderSize;
+  IpHeader header{};
+  parse_ip_header(packet.data, packet.data + packet.size, header);
+  return packet.data + header.header_size;
 }
 
 }  // namespace
@@ -69,30 +73,52 @@ struct SegmentScreen::Batch {
     }
   }
 
-  // Has no branch on the address family, which an attacker would vary.
-  void list_segments() {
-    uint32_t ipv4_count = 0;  // in registers
-    uint32_t ipv6_count = 0;
-    uint32_t general_count = 0;
+  // The usual case. Returns false if a segment has another family or a longer IP header.
+  template <bool kIsIpv4>
+  bool list_uniform_segments() {
+    SegmentList& list = lists[kIsIpv4 ? kIpv4List : kIpv6List];
+    uint32_t count = 0;
+    uint32_t mismatch = 0;
     visit_outcomes(result.outcomes, packets.size(), Outcome::kSegment,
                    [&, all = packets.data()](uint32_t index) {
-                     const PacketView packet = all[index];
-                     const uint32_t is_ipv4 = packet.data[0] == 0x45;
-                     const uint32_t is_ipv6 = (packet.data[0] >> 4 == 6) & (packet.data[6] == kProtocolTcp);
-                     if (is_ipv4 + is_ipv6 == 0) [[unlikely]] {
-                       lists[kGeneralList].packets[general_count] = packet;
-                       lists[kGeneralList].indexes[general_count++] = index;
-                       return;
-                     }
-                     const uint32_t position = ipv4_count ^ ((ipv4_count ^ ipv6_count) & (0 - is_ipv6));
-                     lists[is_ipv6].packets[position] = packet;
-                     lists[is_ipv6].indexes[position] = index;
-                     ipv4_count += is_ipv4;
-                     ipv6_count += is_ipv6;
+                     const uint8_t* data = all[index].data;
+                     mismatch |= kIsIpv4 ? data[0] ^ 0x45 : (data[0] >> 4 ^ 6) | (data[6] ^ kProtocolTcp);
+                     std::memcpy(list.packets + count, all + index, sizeof(PacketView));
+                     list.indexes[count++] = index;
                    });
+    lists[kIpv4List].count = lists[kIpv6List].count = 0;
+    list.count = count;
+    return mismatch == 0;
+  }
+
+  // Has no branch on the address family, which an attacker would vary.
+  void list_segments() {
+    if (packets[0].data[0] >> 4 == 4 ? list_uniform_segments<true>() : list_uniform_segments<false>()) return;
+    uint32_t ipv4_count = 0;  // in registers
+    uint32_t ipv6_count = 0;
+    visit_outcomes(
+        result.outcomes, packets.size(), Outcome::kSegment, [&, all = packets.data()](uint32_t index) {
+          PacketView packet = all[index];
+          const uint32_t is_ipv6 = packet.data[0] >> 5 & 1;
+          if ((packet.data[6 * is_ipv6] ^ (is_ipv6 != 0 ? kProtocolTcp : 0x45)) != 0) [[unlikely]] {
+            uint8_t* copy = stripped_headers[index];
+            std::memcpy(copy, packet.data, kIpv6HeaderSize);
+            std::memcpy(copy + (is_ipv6 != 0 ? kIpv6HeaderSize : kIpv4HeaderSize), find_tcp_header(packet),
+                        kTcpHeaderSize);
+            packet.data = copy;
+          }
+          const uint32_t position = ipv4_count ^ ((ipv4_count ^ ipv6_count) & (0 - is_ipv6));
+          lists[is_ipv6].packets[position] = packet;
+          lists[is_ipv6].indexes[position] = index;
+          ipv4_count += is_ipv6 ^ 1;
+          ipv6_count += is_ipv6;
+        });
     lists[kIpv4List].count = ipv4_count;
     lists[kIpv6List].count = ipv6_count;
-    lists[kGeneralList].count = general_count;
+  }
+
+  PacketView get_packet(const SegmentList& list, uint32_t position) const {
+    return packets[list.indexes[position]];
   }
 
   void look_up_on_lanes(SegmentList& list, void (*look_up)(const LookupJob&)) {
@@ -103,8 +129,10 @@ struct SegmentScreen::Batch {
              &keys,
              &tables.hash_key,
              tables.sessions.data(),
+             tables.summary.data(),
              get_bucket_mask(),
              &tables.get_handshakes(),
+             prefetch_queue,
              {list.fingerprints[0], list.fingerprints[1]},
              reinterpret_cast<uint8_t*>(list.session_bits),
              reinterpret_cast<uint8_t*>(list.handshake_bits),
@@ -115,7 +143,7 @@ struct SegmentScreen::Batch {
   void look_up_one_by_one(SegmentList& list) {
     for (uint32_t position = 0; position < list.count; ++position) {
       const uint64_t fingerprint =
-          directory::compute_fingerprint(tables.hash_key, parse_headers(list.packets[position]).flow);
+          directory::compute_fingerprint(tables.hash_key, parse_headers(get_packet(list, position)).flow);
       list.fingerprints[0][position] = fingerprint;
       list.fingerprints[1][position] = fingerprint >> 32;
       for (const directory::Bucket* bucket : get_buckets(fingerprint)) __builtin_prefetch(bucket);
@@ -133,13 +161,12 @@ struct SegmentScreen::Batch {
   }
 
   void look_up_segments(InstructionSet instruction_set) {
-    for (const ListIndex index : {kIpv4List, kIpv6List, kGeneralList}) {
+    for (const ListIndex index : {kIpv4List, kIpv6List}) {
       SegmentList& list = lists[index];
       list.visit_words([&](uint32_t word, uint64_t /*mask*/) {
         list.session_bits[word] = list.handshake_bits[word] = list.cookie_bits[word] = 0;
       });
-      if (index == kGeneralList || list.count < kMinLaneSegmentCount ||
-          instruction_set == InstructionSet::kScalar) {
+      if (list.count < kMinLaneSegmentCount || instruction_set == InstructionSet::kScalar) {
         look_up_one_by_one(list);
       } else if (instruction_set == InstructionSet::kAvx2) {
         look_up_on_lanes(list, index == kIpv4List ? look_up_with_avx2<true> : look_up_with_avx2<false>);
@@ -153,7 +180,7 @@ struct SegmentScreen::Batch {
   void validate_cookies(SegmentList& list, CompletionCounts& completions) {
     list.visit_words([&](uint32_t word, uint64_t mask) {
       visit_bits(std::exchange(list.cookie_bits[word], 0) & mask, 64 * word, [&](uint32_t position) {
-        const Segment segment = parse_headers(list.packets[position]);
+        const Segment segment = parse_headers(get_packet(list, position));
         Handshake handshake{};
         if (!segment.is_completion_candidate() || !validate_completion(keys, segment, handshake)) return;
         list.cookie_bits[word] |= uint64_t{1} << position % 64;
@@ -184,7 +211,7 @@ struct SegmentScreen::Batch {
       bits = (bits | list.cookie_bits[word]) & mask & ~list.session_bits[word];
       visit_bits(bits & ~list.cookie_bits[word], 64 * word, [&](uint32_t position) {
         if (!tables.get_handshakes().admit_segment(list.get_fingerprint(position),
-                                                   load_be32(find_tcp_header(list.packets[position]) + 4),
+                                                   load_be32(find_tcp_header(get_packet(list, position)) + 4),
                                                    now_ns))
           bits &= ~(uint64_t{1} << position % 64);
       });
@@ -199,7 +226,7 @@ struct SegmentScreen::Batch {
           ~list.get_unknown_bits(word) & ~list.cookie_bits[word] & mask, 64 * word, [&](uint32_t position) {
             const uint64_t fingerprint = list.get_fingerprint(position);
             if (!tables.flooded_flows.may_contain_flow(fingerprint)) return;
-            const uint8_t* tcp = find_tcp_header(list.packets[position]);
+            const uint8_t* tcp = find_tcp_header(get_packet(list, position));
             forged_bits |=
                 uint64_t{tables.flooded_flows.is_forged(fingerprint, {load_be32(tcp + 4), load_be32(tcp + 8)},
                                                         (tcp[13] & kAck) != 0, now_ns)}
@@ -240,6 +267,9 @@ struct SegmentScreen::Batch {
   uint64_t now_ns;
   ScreeningTables& tables;
   BatchResult& result;
+  PrefetchQueue* prefetch_queue = nullptr;
+  // Without IP options or extension headers, which lanes cannot skip. They read into the next element.
+  uint8_t stripped_headers[kMaxBatchSize + 1][64];
   SegmentList lists[kListCount];
   std::bitset<2048> completed_flows;  // by the fingerprints' high halves
 };
@@ -252,6 +282,7 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
   // Before the lookups, which then see every entry that this covers. Without keys, no cookie is known.
   const bool is_complete = state_->is_complete(now_ns) && keys.count != 0;
   Batch batch(packets, keys, now_ns, *tables, result);
+  batch.prefetch_queue = prefetch_queue_;
   batch.record_passed_syns();
   batch.list_segments();
   batch.look_up_segments(instruction_set_);

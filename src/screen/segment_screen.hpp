@@ -25,6 +25,8 @@ class SegmentScreen {
 
   // `state` must outlive the screen.
   void set_state(ScreeningState& state) { state_ = &state; }
+  // See Responder::set_prefetch_queue().
+  void set_prefetch_queue(PrefetchQueue* queue) { prefetch_queue_ = queue; }
 
   // Turns the batch's forged kSegment packets into kScreened ones, and remembers the SYNs that pass. While it
   // screens, it keeps `standby` answering. Returns false, having done nothing, without `peer`. Otherwise it
@@ -47,6 +49,7 @@ class SegmentScreen {
 
   InstructionSet instruction_set_;
   ScreeningState* state_ = nullptr;
+  PrefetchQueue* prefetch_queue_ = nullptr;
   uint32_t budget_position_ = 0;  // among the next unknown segments, of the one that passes
   Counter passed_counts_[kPassReasonCount];
 };

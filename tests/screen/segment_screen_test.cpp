@@ -16,7 +16,8 @@ constexpr uint64_t kHoldNs = 10 * kSecondNs;
 class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
  protected:
   SegmentScreenTest() {
-    sessions_.keep_all_owners();
+    sessions_.keep_all_owners(
+        [this](uint64_t fingerprint) { SessionSummary::add_fingerprint(tables_.summary, fingerprint); });
     screening_.tables = &tables_;
     screening_.flood.set_hold(kHoldNs);
     screening_.flood.set_rate(kRate);
@@ -110,6 +111,8 @@ class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
 TEST_P(SegmentScreenTest, DecidesEveryPacketOfAMixedFloodAtEveryBatchSize) {
   std::vector<Flow> flows;
   while (flows.size() < 150'000) flows.push_back(open_session());  // which fills both buckets
+  for (size_t index = 0; index < tables_.sessions.size() / directory::kBucketsPerPage; index += 2)
+    SessionSummary::rebuild_page(tables_.summary, tables_.sessions, index);
   start_flood();
   uint64_t forged_count = 0;
   uint64_t leaked_count = 0;

@@ -1,21 +1,23 @@
-// Hashes segments on vector lanes, and compares each with a whole bucket at once. A segment costs three cache
-// misses, which the hashes of its cookie hide.
+// Hashes segments on vector lanes, and compares each with a whole bucket at once. The hashes of a segment's
+// cookie hide the cache misses of its lookups.
 #pragma once
 
 #include "responder/lanes/validation.hpp"
 #include "screen/lanes/lookup_job.hpp"
+#include "screen/session_summary.hpp"
 
 namespace syntick {
 
 template <class Lanes, bool kIsIpv4>
 class SegmentLookup {
  public:
+  // Each stage reads what the one before has prefetched, so it runs a step behind.
   static void look_up_segments(const LookupJob& job) {
-    // A step is probed after the next one is hashed.
-    Step steps[2];
-    for (uint32_t first = 0; first < job.count + kStepSize; first += kStepSize) {
-      if (first < job.count) hash_step(job, first, steps[first / kStepSize % 2]);
-      if (first != 0) probe_step(job, first - kStepSize, steps[1 - first / kStepSize % 2]);
+    uint32_t candidates[2];
+    for (uint32_t step = 0, count = (job.count + kStepSize - 1) / kStepSize; step < count + 2; ++step) {
+      if (step < count) hash_step(job, step * kStepSize);
+      if (step - 1 < count) candidates[step % 2] = find_candidates(job, (step - 1) * kStepSize);
+      if (step >= 2) probe_sessions(job, (step - 2) * kStepSize, candidates[1 - step % 2]);
     }
   }
 
@@ -24,19 +26,7 @@ class SegmentLookup {
   using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;
 
   static constexpr uint32_t kStepSize = 2 * Lanes::kCount;
-  static constexpr uint32_t kLineSize = 64;
-  static_assert(kMaxLookupStep % kStepSize == 0 && sizeof(directory::Bucket) == kLineSize &&
-                sizeof(RecentHandshakes::Bucket) == kLineSize);
-
-  // The byte offsets of each segment's two buckets of sessions, and of its bucket of handshakes.
-  struct Step {
-    uint32_t offsets[3][kStepSize];
-  };
-
-  static SYNTICK_INLINE const uint8_t* get_table(const LookupJob& job, uint32_t table_index) {
-    return table_index < 2 ? reinterpret_cast<const uint8_t*>(job.sessions)
-                           : reinterpret_cast<const uint8_t*>(job.handshakes->buckets);
-  }
+  static_assert(kMaxLookupStep % kStepSize == 0);
 
   static SYNTICK_INLINE void store_bits(uint8_t* output, uint32_t first, uint32_t bits) {
     __builtin_memcpy(output + first / 8, &bits, kStepSize / 8);
@@ -58,34 +48,49 @@ class SegmentLookup {
                                       kIsIpv4);
   }
 
-  static SYNTICK_INLINE void hash_step(const LookupJob& job, uint32_t first, Step& step) {
+  static SYNTICK_INLINE Word get_summary_offsets(const LookupJob& job, Word low, Word high) {
+    return SessionSummary::select_word(low & job.session_bucket_mask, high) * uint32_t{sizeof(uint32_t)};
+  }
+
+  static SYNTICK_INLINE const RecentHandshakes::Bucket* get_handshakes(const LookupJob& job,
+                                                                       uint32_t position) {
+    return job.handshakes->buckets + job.fingerprints[0][position] % RecentHandshakes::kBucketCount;
+  }
+
+  // Calls visit(bucket) for both.
+  static SYNTICK_INLINE void visit_buckets(const LookupJob& job, uint32_t position, const auto& visit) {
+    const uint64_t fingerprint = join_words(job.fingerprints[0][position], job.fingerprints[1][position]);
+    const uint32_t index = fingerprint & job.session_bucket_mask;
+    visit(job.sessions + index);
+    visit(job.sessions + directory::get_other_bucket_index(index, fingerprint));
+  }
+
+  static SYNTICK_INLINE void hash_step(const LookupJob& job, uint32_t first) {
     Identity identity;
     WordPair<Lanes> cookies;
     load_completions(job.packets + first, identity, cookies);
     const HashWords<Lanes> fingerprints = compute_fingerprints(*job.hash_key, identity);
+    uint32_t offsets[kStepSize];
     SYNTICK_UNROLL
     for (uint32_t vector = 0; vector < 2; ++vector) {
       const uint32_t lane = vector * Lanes::kCount;
       const Word low = fingerprints.get_low_words(vector);
       const Word high = fingerprints.get_high_words(vector);
-      const Word index = low & job.session_bucket_mask;
-      const Word tag = low >> directory::kTagShift | high << (32 - directory::kTagShift);
-      const Word words[] = {low, high, index * kLineSize,
-                            directory::select_other_bucket(index, tag) * kLineSize,
-                            low % RecentHandshakes::kBucketCount * kLineSize};
-      uint32_t* const outputs[] = {job.fingerprints[0] + first, job.fingerprints[1] + first, step.offsets[0],
-                                   step.offsets[1], step.offsets[2]};
-      SYNTICK_UNROLL
-      for (int output = 0; output < 5; ++output)
-        __builtin_memcpy(outputs[output] + lane, words + output, sizeof(Word));
+      store_raw(reinterpret_cast<uint8_t*>(job.fingerprints[0] + first + lane), low);
+      store_raw(reinterpret_cast<uint8_t*>(job.fingerprints[1] + first + lane), high);
+      store_raw(reinterpret_cast<uint8_t*>(offsets + lane), get_summary_offsets(job, low, high));
     }
-    // The CPU queues only about one table's prefetches, so a hash runs between them.
+    // The CPU queues only a few prefetches, so a hash runs between them.
     uint32_t matches = 0;
     for (uint32_t index = 0; index < get_max(job.keys->count, 3U); ++index) {
-      if (index < 3) {
-        const uint8_t* table = get_table(job, index);
-        SYNTICK_UNROLL
-        for (const uint32_t offset : step.offsets[index]) __builtin_prefetch(table + offset, 0, 2);
+      if (index == 0) {
+        for (const uint32_t offset : offsets)
+          __builtin_prefetch(reinterpret_cast<const uint8_t*>(job.summary) + offset, 0, 2);
+      } else if (index == 1) {
+        for (uint32_t lane = 0; lane < kStepSize; ++lane)
+          __builtin_prefetch(get_handshakes(job, first + lane), 0, 2);
+      } else if (job.prefetch_queue != nullptr) {
+        for (uint32_t count = 0; count < kStepSize / 8; ++count) job.prefetch_queue->prefetch_step();
       }
       if (index < job.keys->count) matches |= match_tags(job.keys->keys[index].hash_key, identity, cookies);
     }
@@ -93,29 +98,45 @@ class SegmentLookup {
   }
 
   // Also compares the lower halves of the entries, which adds as few false matches as the upper ones have.
-  static SYNTICK_INLINE uint32_t find_tag(const uint8_t* bucket, Word tag) {
+  template <class Bucket>
+  static SYNTICK_INLINE bool has_tag(const Bucket* bucket, uint32_t tag) {
     uint32_t matches = 0;
     SYNTICK_UNROLL
-    for (uint32_t offset = 0; offset < kLineSize; offset += sizeof(Word))
-      matches |= Lanes::find_zeros(load_raw<Word>(bucket + offset) ^ tag);
-    return matches;
+    for (uint32_t offset = 0; offset < sizeof(Bucket); offset += sizeof(Word))
+      matches |= Lanes::find_zeros(load_raw<Word>(reinterpret_cast<const uint8_t*>(bucket) + offset) ^ tag);
+    return matches != 0;
   }
 
-  static SYNTICK_INLINE void probe_step(const LookupJob& job, uint32_t first, const Step& step) {
-    const uint8_t* sessions = get_table(job, 0);
-    const uint8_t* handshakes = get_table(job, 2);
-    const uint32_t* tags = job.fingerprints[1] + first;
-    uint32_t session_bits = 0;
+  // Probes the handshakes, and returns the lanes that the summary does not rule out.
+  static SYNTICK_INLINE uint32_t find_candidates(const LookupJob& job, uint32_t first) {
+    uint32_t candidates = 0;
+    SYNTICK_UNROLL
+    for (uint32_t lane = 0; lane < kStepSize; lane += Lanes::kCount) {
+      const auto low = load_raw<Word>(reinterpret_cast<const uint8_t*>(job.fingerprints[0] + first + lane));
+      const auto high = load_raw<Word>(reinterpret_cast<const uint8_t*>(job.fingerprints[1] + first + lane));
+      const Word words = Lanes::gather_words(job.summary, get_summary_offsets(job, low, high));
+      candidates |= Lanes::find_zeros(~words & SessionSummary::select_bits(high)) << lane;
+    }
     uint32_t handshake_bits = 0;
-    for (uint32_t lane = kStepSize; lane-- != 0;) {
-      const auto tag = broadcast<Word>(tags[lane]);
-      const uint32_t matches =
-          find_tag(sessions + step.offsets[0][lane], tag) | find_tag(sessions + step.offsets[1][lane], tag);
-      session_bits = 2 * session_bits + (matches != 0);
-      handshake_bits = 2 * handshake_bits + (find_tag(handshakes + step.offsets[2][lane], tag) != 0);
+    for (uint32_t lane = kStepSize; lane-- != 0;)
+      handshake_bits =
+          2 * handshake_bits + has_tag(get_handshakes(job, first + lane), job.fingerprints[1][first + lane]);
+    store_bits(job.handshake_bits, first, handshake_bits);
+    for (uint32_t lanes = candidates; lanes != 0; lanes &= lanes - 1)
+      visit_buckets(job, first + __builtin_ctz(lanes),
+                    [](const void* bucket) __attribute__((always_inline)) { __builtin_prefetch(bucket); });
+    return candidates;
+  }
+
+  static SYNTICK_INLINE void probe_sessions(const LookupJob& job, uint32_t first, uint32_t candidates) {
+    uint32_t session_bits = 0;
+    for (; candidates != 0; candidates &= candidates - 1) {
+      const uint32_t lane = __builtin_ctz(candidates);
+      visit_buckets(job, first + lane, [&](const directory::Bucket* bucket) __attribute__((always_inline)) {
+        session_bits |= uint32_t{has_tag(bucket, job.fingerprints[1][first + lane])} << lane;
+      });
     }
     store_bits(job.session_bits, first, session_bits);
-    store_bits(job.handshake_bits, first, handshake_bits);
   }
 };
 

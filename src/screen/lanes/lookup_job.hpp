@@ -3,6 +3,7 @@
 
 #include "cookie/keys.hpp"
 #include "directory/table.hpp"
+#include "responder/lanes/prefetch_queue.hpp"
 #include "screen/recent_handshakes.hpp"
 
 namespace syntick {
@@ -17,8 +18,10 @@ struct LookupJob {
   const LiveKeys* keys;
   const SipKey* hash_key;
   const directory::Bucket* sessions;
+  const SharedWord<uint32_t>* summary;
   uint32_t session_bucket_mask;
   const RecentHandshakes* handshakes;
+  PrefetchQueue* prefetch_queue;
 
   uint32_t* fingerprints[2];  // the low and the high halves
   uint8_t* session_bits;      // the directory has the flow, or one time in 2^27 another with the same tag
