@@ -59,6 +59,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [Relays for the feeds](feed-relays.md)
 - [A total order on claims](claim-order.md)
 - [A server without its programs](reset-guard.md)
+- [Screening forged segments](screening.md)
 - [Draining and announcing from the daemon](drain-and-announcement.md)
 - [A router with only BGP, BFD and plain ECMP](plain-ecmp.md)
 - [Routes that never end a session](routing.md), superseded by [plain-ecmp](plain-ecmp.md)

@@ -85,7 +85,7 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	A filter passes SYNs to the servers until their rate exceeds the first, and again after that many quiet seconds (default 10).
 
 *screening_rate*
-	With *peer*, a DPDK or tunnel filter drops the segments of no known session while more than this many arrive per second (default 10000).
+	With the servers' *peer* and *directory_size_mib*, a DPDK or tunnel filter drops the segments of no known session while more than this many arrive per second (default 10000).
 
 *overload_shedding*
 	A filter on an interface sheds SYNs while a CPU cannot keep up. The default is true.

@@ -162,16 +162,20 @@ def test_small_segments_lost_acks_and_reused_tuples_get_in(fleet):
 
 
 def test_data_that_overtakes_its_completion_is_served(fleet):
+    def count_early_segments():
+        passed_count = fleet.get_filter_status()["counters"]["screening"]["incomplete"]
+        return passed_count + fleet.count_unknown_segments()
+
     start_screening_fleet(fleet)
     # The ACK and the first data, which alone have the cookie.
     with drop_packets(fleet, f"iif clients tcp dport {SERVICE_PORT} tcp flags & syn == 0 meta length < 200"):
-        count = fleet.count_unknown_segments()
+        count = count_early_segments()
         sessions = [fleet.connect(service, options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
                     for service in SERVICES]
         for session in sessions:
             session.sendall(b"a")
             session.sendall(b"b" * 300)
-        wait_until(lambda: fleet.count_unknown_segments() >= count + 2, "the later data at the filter")
+        wait_until(lambda: count_early_segments() >= count + 2, "the later data at the filter")
     for session in sessions:
         assert receive_exactly(session, 301) == b"a" + b"b" * 300
 

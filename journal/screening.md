@@ -1,0 +1,79 @@
+# Screening forged segments
+
+**Problem.** A filter passed every ACK and RST, because a forged one looks like a segment of a session that is older than the filter. One server core loses
+packets from 400,000 of them a second, so 40 M a second would need 100 cores. Attackers switch to such floods once cookies work.
+
+## Designs without messages
+
+These are a prototype's simulated figures: 100 M packets/s, 12 M sessions, 700 s. Cells are the percentages of forged segments passed and of sessions broken.
+
+| | Cold filter, random flood | Players' addresses | Each sent twice | Imitated sessions, learned on standby |
+|---|---|---|---|---|
+| Learn flows from traffic | 0 / 62 | 0 / 62 | 0 / 62 | 100 / 0 |
+| With a random budget of 0.9% | 0.9 / 56 | 0.9 / 57 | 1.3 / 56 | 100 / 0 |
+| With proven sources | 0 / 0 | 40 / 17 | 0 / 0 | 100 / 0 |
+| With a budget for retransmissions | 0.6 / 0 | 0.6 / 0 | 0.9 / 52 | 100 / 0 |
+| Challenge each segment | 0 / 8.4 | 0 / 8.4 | 0 / 8.4 | 0 / 8.4 |
+| Drop once, and pass the repeat | 0.7 / 0 | 0.7 / 0 | 50 / 0 | 100 / 0 |
+
+Only *drop-once* broke no session. It needs 2 GiB, and delayed a session's first request by 289 ms on real Linux. In XDP it cost 452 to 644 ns a segment, which only
+moves the work from the servers. Since the servers now [publish their sessions](session-directory.md), the filter reads those feeds instead. XDP would need the same
+hashes and cache misses without lanes or prefetches, so I did not build it there.
+
+## Ours beside drop-once
+
+One program fed both the same IPv4 ACKs in memory, at 10 M/s on a simulated clock, with 12 M entries in our table. It ran 40 M segments of each flood, and 150 M of the last.
+
+COMPARISON
+
+## What a session could lose, and the answer
+
+| Case | Answer |
+|---|---|
+| The claim takes 120 ms | A table of recent handshakes admits a flow from its valid cookie on. |
+| A passed SYN gets Linux's own number | It admits 30 segments within 128 KiB of its sequence number. Without both bounds, a forged SYN with a small MSS would admit a flood, or a spray of a player's ports would use up the 30. |
+| That SYN bypassed the filter | The egress program announces each such SYN-ACK in the feed. Without that, all three tests of it hung (saved SYN, deferred accept, Fast Open). Fast Open hung once more, because its SYN-ACK leaves the entry that I took for proof of a rewrite. A claim would have let a forged SYN take a player's tuple from its server. |
+| Two servers claim a tuple, and the winner closes | A server's table keeps one claim, which would remove the live session. A filter's keeps up to four owners. |
+| A server reboots, and its clients need resets | An entry stays for 180 s after its *end*. My first plan left resets to the budget, in which a session has a chance of 1 in 256 for each retransmission. |
+| The filter's list lacks a server | Feeds carry their server's list, and the filter reads all of them. Comparing a digest of the lists would have been as safe, but ends screening during every change of the fleet. |
+| Only the filter is cut off from a server | The filter expires nobody by itself. It needs every current feed to call that server expired. |
+| A cold directory makes all sessions look like a flood | Unknown segments count only while it is complete. |
+
+So no session depends on the budget. It began as 1 in 256. But a forged ACK that repeats costs its server a search of 0.45 ms, and 3,000 a second took 1.3 cores on 8 servers. It now
+has a maximum of 250 a second.
+
+**Not solved:** one stale feed passes the whole flood to every server. The recent handshakes could bridge a server's restart, but not for a session that another filter saw open.
+
+## A flood that guesses its cookie
+
+A segment without timestamps validates about once in 2^25. With random tuples that only opens a false connection. With one fixed tuple, the flood is a session's after a few seconds.
+
+| Option | Verdict |
+|---|---|
+| A packet rate for each tuple | It must be under 2,000/s to hold 99%, which a spray of one player's ports reaches. |
+| Refuse cookies on a flooded tuple | The same spray then fails that player's completions. |
+| Follow the numbers of every known flow | An idle session has shown none, so the flood would choose them. |
+| **Follow them from the completion, while the tuple is flooded** | Chosen. The completion's numbers are right, and a session that is wrongly held passes again once it backs off below 64 segments a second. |
+
+A bot with a real session can still send what it likes on that tuple. The limits per source bound only how many it opens.
+
+## Speed
+
+The floor is four SipHashes, one for the fingerprint and one for each live key, against a SYN's one. Medians of 11 to 15 alternating rounds on one core of a Xeon guest
+that other work kept busy, with 12 M sessions in 256 MiB:
+
+| Step | Forged IPv4 ACK in memory, ns | Over memif, M/s | Against SYNs |
+|---|---|---|---|
+| Validate and pass, without `peer` | 31 | 8.7 | 0.84 |
+| Lanes, and three prefetched buckets | 60 (57 to 67) | 7.8 (7.0 to 8.2) | 0.78 |
+| A summary in front of the table, a shorter path for one family, and the next batch's frames prefetched between the hashes | 48 (43 to 64) | 9.0 (8.6 to 9.3) | 0.90 |
+
+A SYN took 19 ns in memory. I did not time the last row's three changes apart; the prefetch of frames does not apply in memory. Before them, 45% of the vector code's time was spent waiting for memory. Afterwards the hashes
+have 42%, the summary 18%, the handshakes 8%, and the frames' prefetches 15%. The summary is a Bloom filter with one word for each bucket. Its words depend only on an entry's page and tag, so
+the sweep can rebuild them, and no counters are needed.
+
+A segment with IP options took 246 ns on the scalar path, and OPTIONS ns once its headers were copied for the lanes.
+
+## Overload
+
+QUEUES
