@@ -1,1 +1,1 @@
-syntick_add_test(screen_test syntick_filter)
+syntick_add_test(screen_test syntick_directory syntick_filter)

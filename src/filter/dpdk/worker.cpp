@@ -16,8 +16,9 @@
 namespace syntick {
 namespace {
 
-constexpr int kPauseCount = 16;       // between empty polls
-constexpr int kMaxSynBatchCount = 4;  // between polls of the other queues
+constexpr int kPauseCount = 16;           // between empty polls
+constexpr int kMaxSynBatchCount = 4;      // between polls of the other queues
+constexpr int kMaxSegmentBatchCount = 8;  // between polls of the SYNs' queue
 // In the passes before and after the lanes.
 constexpr uint32_t kFramesPerPrefetchStep = 16;
 
@@ -134,11 +135,16 @@ void DpdkWorker::run_loop(WorkerContext& context) {
 
 uint32_t DpdkWorker::serve_queues(int64_t now_ns) {
   FrameQueue& syn_queue = queues_.back();
-  uint32_t other_count = transmit_host_frames();
-  for (FrameQueue& queue : std::span(queues_).first(queues_.size() - 1))
-    other_count += serve_queue(queue, now_ns);
-  // Another worker's SYNs must not delay this one's sessions.
-  if (other_count >= kBatchSize - ReceiveRing::kMinBurstSize) syn_queue.defer_stealing(now_ns);
+  uint32_t other_count = 0;
+  // Forged segments share the sessions' queue, so in overload the SYNs' ring must be the one that overflows.
+  for (int round = 0; round < kMaxSegmentBatchCount; ++round, now_ns = get_monotonic_ns()) {
+    uint32_t count = transmit_host_frames();
+    for (FrameQueue& queue : std::span(queues_).first(queues_.size() - 1))
+      count += serve_queue(queue, now_ns);
+    other_count += count;
+    if (count < kBatchSize - ReceiveRing::kMinBurstSize) break;
+    syn_queue.defer_stealing(now_ns);  // another worker's SYNs must not delay this one's sessions
+  }
   uint32_t syn_count = serve_queue(syn_queue, now_ns);
   uint32_t frame_count = other_count + syn_count;
   // A batch has a fixed cost, so a busy worker lets a trickle on its other queues gather.
