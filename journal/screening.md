@@ -24,7 +24,16 @@ hashes and cache misses without lanes or prefetches, so I did not build it there
 
 One program fed both the same IPv4 ACKs in memory, at 10 M/s on a simulated clock, with 12 M entries in our table. It ran 40 M segments of each flood, and 150 M of the last.
 
-COMPARISON
+| Percentage passed | Ours | Drop-once |
+|---|---|---|
+| Random tuples | 0.0025 | 0.000 |
+| Each sent twice | 0.0025 | 50.0 |
+| 5,000 tuples, random numbers | 0.0025 | 0.000 |
+| 5,000 tuples, one number random | 0.0030 | 5.9 |
+| One tuple, which guessed 5 cookies | 0.0047 | 1.7 |
+| Time for each ACK, with parsing and cookies | 49 ns (42 to 56) | 69 ns (64 to 75) |
+
+These runs last 4 and 15 simulated seconds. Drop-once's history was nearly empty, and its leak from fixed tuples grows with time: the prototype's simulation reached 99.6%.
 
 ## What a session could lose, and the answer
 
@@ -72,8 +81,18 @@ A SYN took 19 ns in memory. I did not time the last row's three changes apart; t
 have 42%, the summary 18%, the handshakes 8%, and the frames' prefetches 15%. The summary is a Bloom filter with one word for each bucket. Its words depend only on an entry's page and tag, so
 the sweep can rebuild them, and no counters are needed.
 
-A segment with IP options took 246 ns on the scalar path, and OPTIONS ns once its headers were copied for the lanes.
+A segment with IP options took 246 ns on the scalar path, and 83 ns once its headers were copied for the lanes.
 
 ## Overload
 
-QUEUES
+A card cannot tell a forged ACK from a session's, so both share a queue. One worker over memif, three trials of 0.5 s each; the cells are the shares of segments and of SYNs that it lost:
+
+| Offered, M/s | One batch of each queue in turn | Up to 8 full batches of segments first |
+|---|---|---|
+| 3 SYNs and 2.4 ACKs | 0.1% or less; 0.3% or less | 0; 0.5% or less |
+| 6 and 4.8 | 11 to 24%; 28 to 40% | 0 to 0.3%; 13 to 41% |
+| 9 and 7.2 | 38 to 41%; 51 to 53% | 5 to 11%; 89 to 91% |
+| 3 and 20 | 72 to 77%; 0 | 62 to 65%; 68 to 71% |
+
+The second column is from before the summary, and from before other gains of the worker. I chose the third: a lost SYN costs one new client a second, whereas lost segments slow every session. The last row is its price.
+There the ACKs alone exceed the capacity, and completions are lost with them whatever the SYNs get. The feeds arrive on the control queue.

@@ -44,7 +44,10 @@ FilterDirectory::FilterDirectory(Node& node, bool is_supported)
 }
 
 void FilterDirectory::set_config(const ScreeningConfig& config, uint32_t hold_s) {
-  if (!config.directory.peers.empty()) raise_file_limit();
+  if (!config.directory.peers.empty()) {
+    raise_file_limit();
+    if (!is_supported_) log_info("an XDP filter screens no segment, so `peer` has no effect");
+  }
   state_.flood.set_hold(hold_s * kSecondNs);
   state_.flood.set_rate(config.rate);
   const std::scoped_lock lock(mutex_);

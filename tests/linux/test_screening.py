@@ -6,6 +6,7 @@ import signal
 import socket
 
 import pytest
+from scapy.layers.inet import TCP
 
 from harness.inventory import write_inventory
 from support.daemons import Daemon
@@ -14,6 +15,7 @@ from support.kernel_host import (GREETING, SERVICE_PORT, SERVICES, Application, 
 from support.peer_fleet import CLIENT_ADDRESSES, check_sessions
 from support.routed_host import load_ruleset
 from support.screened_fleet import FILTER_ADDRESSES, FORGED_COUNT, ScreenedFleet
+from support.tunnel import TunnelClient, make_ip_header
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.dpdk]
@@ -315,6 +317,32 @@ def test_screening_survives_rotations(fleet, tmp_path):
         with expect_no_unknown_segment(fleet):
             sessions += fleet.open_sessions()
             check_sessions(sessions)
+
+
+def test_a_tunnel_filter_screens_by_the_same_feeds(fleet):
+    fleet.start_daemons()
+    sessions = fleet.open_sessions(4)
+    known_segments = [make_ip_header(session.getsockname()[0], session.getpeername()[0])
+                      / TCP(sport=session.getsockname()[1], dport=SERVICE_PORT, flags="A")
+                      for session in sessions]
+    forged_segments = [segment.copy() for segment in known_segments * 25]
+    for segment in forged_segments:
+        segment.sport = 1
+    with fleet.router.enter():
+        node = fleet.nodes.start_filter("--peer", fleet.options["peer"][0], "--screening-rate=1",
+                                        "--directory-size-mib=2", services=SERVICES)
+        client = TunnelClient(node.tunnel)
+        fleet.enter_context(client.socket)
+
+        def passes_only_known_segments():
+            client.send_packets(*forged_segments, *known_segments)
+            ports = []
+            while len(ports) - ports.count(1) < len(known_segments):
+                ports.append(client.receive_packet().sport)
+            return ports.count(1) <= 1
+
+        wait_until(lambda: node.get_status()["screening"]["state"] == "ready", "the feeds")
+        wait_until(passes_only_known_segments, "a screened datagram")
 
 
 def test_an_xdp_filter_accepts_peers_and_says_that_it_does_not_screen(nodes, keyring_path):
