@@ -46,12 +46,25 @@ These runs last 4 and 15 simulated seconds. Drop-once's history was nearly empty
 | A server reboots, and its clients need resets | An entry stays for 180 s after its *end*. My first plan left resets to the budget, in which a session has a chance of 1 in 256 for each retransmission. |
 | The filter's list lacks a server | Feeds carry their server's list, and the filter reads all of them. Comparing a digest of the lists would have been as safe, but ends screening during every change of the fleet. |
 | Only the filter is cut off from a server | The filter expires nobody by itself. It needs every current feed to call that server expired. |
-| A cold directory makes all sessions look like a flood | Unknown segments count only while it is complete. |
+| A cold directory makes all sessions look like a flood | Unknown segments count only once it has every snapshot. |
 
 So no session depends on the budget. It began as 1 in 256. But a forged ACK that repeats costs its server a search of 0.45 ms, and 3,000 a second took 1.3 cores on 8 servers. It now
 has a maximum of 250 a second.
 
-**Not solved:** one stale feed passes the whole flood to every server. The recent handshakes could bridge a server's restart, but not for a session that another filter saw open.
+## Stale feeds
+
+The first rule was to pass everything while any feed is 1 s behind. I guessed that an overloaded server would still send its feed. In the first mixed flood with 60 servers, the daemons ran at the lowest
+priority and starved, and the filter screened 0.08%: the flood kept the feeds late, and the late feeds let the flood through. A filter is inserted exactly when servers are overloaded, so that loop is real.
+
+| Option | Verdict |
+|---|---|
+| Screen for a fixed time after the last checkpoint | An insertion that comes later never starts. |
+| Screen for as long as the feed is stale | A session that opened through another path is lost. |
+| Alternate screening and passing | Beside a dead daemon, such sessions stall again and again, and their backoff can miss each opening. |
+| **One grace period of 10 s from the first drop, renewed by a current directory** | Chosen. A session stalls once, for at most 12.6 s at the minimum timeout, and it also bridges a server's restart. |
+
+Active flows now move to the front of the recent handshakes, which otherwise lose a quarter of their entries in 10 s at 40,000 connections/s (calculated). **Not solved:** a daemon that stays down, or a
+filter that starts while a server cannot send its snapshot, passes the whole flood.
 
 ## A flood that guesses its cookie
 

@@ -31,13 +31,13 @@ void FeedReader::update_state(std::span<const Endpoint> configured, std::span<co
   subscriber_.maintain_peers(now_ms);
   update_servers(now_ms);
   const bool has_all_servers = !configured.empty() && servers_.endpoints.size() <= directory::kMaxPeerCount;
-  int64_t complete_until_ms = has_all_servers ? now_ms : INT32_MIN;
+  int64_t complete_until_ms = has_all_servers ? now_ms : ScreeningState::kNever;
   for (const auto& [owner, peer] : subscriber_.get_peers()) {
-    if (!is_expired(peer))
-      complete_until_ms =
-          std::min<int64_t>(complete_until_ms, peer.hello ? peer.complete_until_ms : INT32_MIN);
+    if (is_expired(peer)) continue;
+    complete_until_ms = std::min(
+        complete_until_ms, peer.complete_until_ms != 0 ? peer.complete_until_ms : ScreeningState::kNever);
   }
-  state_.complete_until_ms = complete_until_ms;
+  state_.set_complete_until(complete_until_ms, now_ms);
   table_.sweep_part(kSweepPartCount);
   const size_t page_count = tables_.sessions.size() / directory::kBucketsPerPage;
   for (size_t count = page_count / kSweepPartCount + 1; count != 0; --count)
@@ -57,7 +57,7 @@ FeedReport FeedReader::make_report() const {
     report.entry_count += table_.get_entry_count(owner);
     if (peer.state == PeerState::kCurrent || is_expired(peer)) continue;
     report.problems.push_back(fmt::format(
-        "no segment is screened without the feed of server {}: {}", format_endpoint(peer.endpoint),
+        "screening needs the feed of server {}: {}", format_endpoint(peer.endpoint),
         peer.has_refused
             ? "it refuses connections; start `syntick server` there with `peer` set, or remove it from "
               "every list"

@@ -97,7 +97,7 @@ void FilterDirectory::store_report(FeedReport report) {
 const char* FilterDirectory::get_state_name() const {
   const auto now_ns = static_cast<uint64_t>(get_monotonic_ns());
   if (!is_supported_) return "unsupported";
-  if (!state_.is_complete(now_ns)) return "incomplete";
+  if (!state_.may_screen(now_ns)) return "incomplete";
   return state_.is_screening(now_ns) ? "screening" : "ready";
 }
 

@@ -37,7 +37,10 @@ struct RecentHandshakes {
     for (SharedWord<uint64_t>& slot : buckets[fingerprint % kBucketCount].entries) {
       const uint64_t entry = slot.load();
       if (!is_live_match(entry, fingerprint, now_ns) || get_count(entry) == 0) continue;
-      if (get_count(entry) == kUnlimited) return true;
+      if (get_count(entry) == kUnlimited) {
+        record_completion(fingerprint, now_ns);  // its server's feed may be late
+        return true;
+      }
       if (static_cast<uint16_t>((sequence >> 16) - (entry >> 16)) > 1) continue;
       slot.compare_and_swap(entry, entry - 1);
       return true;
@@ -63,16 +66,17 @@ struct RecentHandshakes {
     const uint64_t new_entry = fingerprint >> 32 << 32 | (sequence & 0xffff'0000) |
                                now_ns / kSecondNs % kTimeRangeS << kTimeShift | count;
     auto& entries = buckets[fingerprint % kBucketCount].entries;
-    for (SharedWord<uint64_t>& slot : entries) {
-      const uint64_t entry = slot.load();
+    size_t index = 0;  // of the entry to replace
+    for (; index < std::size(entries); ++index) {
+      const uint64_t entry = entries[index].load();
       if (!is_live_match(entry, fingerprint, now_ns) || (entry ^ new_entry) >> 16 != 0 ||
           (get_count(entry) == kUnlimited) != (count == kUnlimited)) {
         continue;
       }
-      if (count == kUnlimited && entry != new_entry) slot.store(new_entry);
-      return;
+      if (count != kUnlimited || entry == new_entry) return;
+      break;
     }
-    for (size_t index = std::size(entries) - 1; index != 0; --index)
+    for (index = get_min(index, std::size(entries) - 1); index != 0; --index)
       entries[index].store(entries[index - 1].load());
     entries[0].store(new_entry);
   }

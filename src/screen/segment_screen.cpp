@@ -280,7 +280,7 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
   if (tables == nullptr) return false;
   if (result.other_count == 0) return true;
   // Before the lookups, which then see every entry that this covers. Without keys, no cookie is known.
-  const bool is_complete = state_->is_complete(now_ns) && keys.count != 0;
+  const bool may_screen = state_->may_screen(now_ns) && keys.count != 0;
   Batch batch(packets, keys, now_ns, *tables, result);
   batch.prefetch_queue = prefetch_queue_;
   batch.record_passed_syns();
@@ -300,7 +300,7 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
   }));
   const uint32_t unknown_count = batch.count_segments(
       [](const SegmentList& list, uint32_t word) { return list.get_unknown_bits(word); });
-  if (!is_complete) {
+  if (!may_screen) {
     count_passed(PassReason::kIncomplete, unknown_count);
   } else if (unknown_count == 0 || state_->flood.should_pass_syns(unknown_count, now_ns)) {
     count_passed(PassReason::kNoFlood, unknown_count);
@@ -312,6 +312,7 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
 }
 
 void SegmentScreen::limit_unknown_segments(Batch& batch, Standby& standby) {
+  state_->record_drop(batch.now_ns);
   // Each SYN that passes admits segments, so a forger must get none through.
   if (const uint64_t until_ns = state_->flood.answer_until_ns.load();
       standby.answer_until_ns.load() < until_ns)

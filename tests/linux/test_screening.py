@@ -80,6 +80,10 @@ def wait_for_entries(fleet, count):
     wait_until(lambda: fleet.get_screening()["entries"] >= count, f"{count} entries in the filter")
 
 
+def wait_for_problem(fleet, server):
+    wait_until(lambda: server.addresses[0] in "".join(fleet.get_screening()["problems"]), "a stale feed")
+
+
 def test_old_new_moved_and_closing_sessions_pass_also_after_a_restart(fleet):
     sessions = fleet.open_sessions()  # older than every daemon
     start_screening_fleet(fleet)
@@ -231,7 +235,7 @@ def test_a_lost_session_gets_its_reset(fleet):
 
 
 @pytest.mark.parametrize("fault", ["paused", "killed", "cut_off"])
-def test_everything_passes_without_a_servers_feed(fleet, fault):
+def test_everything_passes_after_a_grace_period_without_a_servers_feed(fleet, fault):
     start_screening_fleet(fleet)
     server = fleet.servers[1]
     sessions = fleet.open_sessions()
@@ -245,11 +249,13 @@ def test_everything_passes_without_a_servers_feed(fleet, fault):
         else:
             repairs.enter_context(
                 drop_packets(fleet, f"ip saddr {server.addresses[0]} ip daddr {FILTER_ADDRESSES[0]}"))
+        wait_for_problem(fleet, server)
         with expect_no_unknown_segment(fleet):
             sessions += fleet.open_sessions()
+            check_sessions(sessions)
+        assert fleet.send_forged_segments() <= 1  # which starts the grace period
         fleet.wait_for_state("incomplete")
         assert fleet.send_forged_segments() == FORGED_COUNT
-        wait_until(lambda: server.addresses[0] in "".join(fleet.get_screening()["problems"]), "the problem")
     fleet.start_screening()
     with expect_no_unknown_segment(fleet):
         check_sessions(sessions)
@@ -275,12 +281,13 @@ def test_only_the_servers_expire_a_server(create_fleet):
     start_screening_fleet(fleet)
     server = fleet.servers[2]
     server.set_isolation(True)
-    fleet.wait_for_state("incomplete")
-    fleet.wait_for_state("screening", timeout_s=60)
-    assert "expired" in [peer.get_peer(server)["state"] for peer in fleet.servers[:2]]
+    wait_until(lambda: "expired" in [peer.get_peer(server)["state"] for peer in fleet.servers[:2]],
+               "an expiry", timeout_s=60)
+    wait_until(lambda: fleet.get_screening()["problems"] == [], "the expiry at the filter")
+    fleet.start_screening()
     with drop_packets(fleet, f"ip saddr {server.addresses[0]} ip daddr {FILTER_ADDRESSES[0]}"):
         server.set_isolation(False)
-        fleet.wait_for_state("incomplete")
+        wait_for_problem(fleet, server)
     fleet.start_screening()
 
 

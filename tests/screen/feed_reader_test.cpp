@@ -32,7 +32,7 @@ class FeedReaderTest : public testing::Test {
     }
   }
 
-  bool is_complete() const { return state_.is_complete(get_monotonic_ns()); }
+  bool is_complete() const { return state_.is_current(get_monotonic_ns()); }
 
   bool has_problem(const char* text) const {
     return testing::Value(reader_.make_report().problems, testing::Contains(testing::HasSubstr(text)));
@@ -48,7 +48,7 @@ class FeedReaderTest : public testing::Test {
   FeedReader reader_{state_, tables_};
 };
 
-TEST_F(FeedReaderTest, AFullTableEndsScreening) {
+TEST_F(FeedReaderTest, AFullTableIsNeverCurrent) {
   run_until([&] { return is_complete(); }, true);
   for (uint32_t index = 0; index <= reader_.make_report().capacity; ++index) {
     changes_.push_back({{parse_address("240.0.0.0"), parse_address("192.0.2.1"), 1, 443}, false, 0, 0});
@@ -62,6 +62,7 @@ TEST_F(FeedReaderTest, AServerThatOnlyAFeedNamesIsNeededFromTheFirstCheckpoint) 
   publisher_.set_peer_list({{parse_endpoint("127.0.0.1:1"), false}});
   run_until([&] { return has_problem("127.0.0.1:1: it refuses connections"); }, false);
   EXPECT_THAT(reader_.make_report().unlisted_servers, testing::ElementsAre("127.0.0.1:1"));
+  EXPECT_FALSE(state_.may_screen(get_monotonic_ns()));
   publisher_.set_peer_list({});
   run_until([&] { return is_complete(); }, true);
 }

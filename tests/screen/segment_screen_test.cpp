@@ -27,7 +27,7 @@ class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
 
   void advance_time(uint64_t duration_ns, bool has_feeds = true) {
     now_ns_ += duration_ns;
-    if (has_feeds) screening_.complete_until_ms = now_ns_ / kMillisecondNs;
+    if (has_feeds) screening_.set_complete_until(now_ns_ / kMillisecondNs, now_ns_ / kMillisecondNs);
     filter_.update_load(now_ns_, {});
   }
 
@@ -190,11 +190,12 @@ TEST_P(SegmentScreenTest, KnownSessionsAreNoFlood) {
   EXPECT_FALSE(screening_.is_screening(now_ns_));
 }
 
-TEST_P(SegmentScreenTest, PassesEverythingWithAStaleFeedOrWithoutKeysOrPeers) {
+TEST_P(SegmentScreenTest, PassesEverythingWithAnOldDirectoryOrWithoutKeysOrPeers) {
   start_flood();
-  advance_time(directory::kMaxFeedLagMs * kMillisecondNs, false);
+  advance_time(ScreeningState::kMaxLagMs * kMillisecondNs, false);
   EXPECT_THAT(process_segments(forge_segments(300)), Each(Outcome::kSegment));
   advance_time(0);
+  start_flood();
   keys_.count = 0;
   EXPECT_THAT(process_segments(forge_segments(300)), Each(Outcome::kSegment));
   EXPECT_EQ(count_passed(PassReason::kIncomplete), 600);
@@ -204,8 +205,40 @@ TEST_P(SegmentScreenTest, PassesEverythingWithAStaleFeedOrWithoutKeysOrPeers) {
   EXPECT_THAT(process_segments(forge_segments(300)), Each(Outcome::kSegment));
 }
 
+TEST_P(SegmentScreenTest, StaleFeedsGetOneGracePeriodFromTheFirstDrop) {
+  const Segment session = forge_segment(open_session());
+  for (int episode = 0; episode < 2; ++episode) {
+    advance_time(100 * kSecondNs, false);  // the flood overloads the servers before the insertion
+    start_flood();
+    const Segment completion = complete_handshake(keys_.keys[0], draw_syn());
+    const Segment bypassed = forge_segments(1)[0];
+    EXPECT_EQ(count_admitted(completion), 1);
+    for (int second = 0; second < ScreeningState::kGraceMs / 1000; ++second) {
+      EXPECT_EQ(count_admitted(bypassed, 100), 0);
+      EXPECT_EQ(count_admitted(session), 1);
+      EXPECT_EQ(count_admitted(make_later_segment(completion)), 1);
+      advance_time(kSecondNs, false);
+    }
+    EXPECT_EQ(count_admitted(bypassed, 500), 500);
+    advance_time(60 * kSecondNs, false);
+    EXPECT_EQ(count_admitted(bypassed, 500), 500);
+    advance_time(0);
+  }
+}
+
+TEST(RecentHandshakesTest, AnActiveFlowOutlastsNewerOnes) {
+  const auto handshakes = std::make_unique<RecentHandshakes>();
+  const auto make_fingerprint = [](uint64_t index) { return index << 32; };  // in one bucket
+  handshakes->record_completion(make_fingerprint(1), 0);
+  for (uint64_t index = 2; index < 1000; ++index) {
+    handshakes->record_completion(make_fingerprint(index), index * kSecondNs);
+    ASSERT_TRUE(handshakes->admit_segment(make_fingerprint(1), 0, index * kSecondNs));
+  }
+  EXPECT_FALSE(handshakes->admit_segment(make_fingerprint(990), 0, 999 * kSecondNs));
+}
+
 TEST_P(SegmentScreenTest, SessionsOfAnIncompleteDirectoryStartNoScreening) {
-  advance_time(2 * kSecondNs, false);
+  screening_.set_complete_until(ScreeningState::kNever, now_ns_ / kMillisecondNs);
   process_segments(forge_segments(500));
   advance_time(0);
   EXPECT_FALSE(screening_.is_screening(now_ns_));

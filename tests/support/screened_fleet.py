@@ -104,6 +104,6 @@ class ScreenedFleet(PeerFleet):
         return self.count_leaks() - old_leak_count
 
     def start_screening(self):
-        """A loaded machine can delay a feed by over a second, in which the filter passes everything."""
         self.wait_for_state("ready", "screening")
+        wait_until(lambda: self.get_screening()["problems"] == [], "current feeds")
         wait_until(lambda: self.send_forged_segments() <= 1, "a screened burst")
