@@ -71,8 +71,9 @@ void parse_screening(const nlohmann::json& screening, const nlohmann::json& peer
         fmt::format("its `peer` lacks {}, which the servers list; add it", endpoint));
   }
   std::ranges::sort(status.followed_servers);
-  if (state != "incomplete") return;
   const std::vector<std::string> problems = screening.at("problems");
+  if (status.can_screen && !problems.empty()) status.directory_problems.push_back(problems.front());
+  if (state != "incomplete") return;
   status.directory_problems.push_back("its directory is incomplete, so it would pass forged ACKs and RSTs" +
                                       (problems.empty() ? "" : ": " + problems.front()));
 }
