@@ -27,6 +27,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [A server's start, and the RTNL lock](server-start.md)
 - [A server's reboot](server-reboot.md)
 - [The server's self-test](self-test.md), partly superseded by [supported-host](supported-host.md)
+- [A server under a flood of completed handshakes](handshake-floods.md)
 - [The onset of a flood at a server](flood-onset.md), partly superseded by [one-sequence-number](one-sequence-number.md)
 - [Which SYNs a server may answer](reply-routes.md)
 - [More routes than the server mirrors](large-route-tables.md)
@@ -78,6 +79,9 @@ release 0.3.0 were later deleted with their mechanism.
 - [Load shedding](load-shedding.md)
 - [Proven sources](proven-sources.md)
 - [Reading database exports as proven sources](proven-source-exports.md)
+- [Limiting each source's completed handshakes](source-connection-rate.md)
+- [A million blocked prefixes](blocked-sources.md)
+- [Floods to the other ports of a service's address](other-ports.md)
 - [Tunnel I/O](tunnel-io.md)
 - [The filter's AF_XDP transport](xdp-transport.md), superseded by [xdp-every-syn](xdp-every-syn.md)
 - [Offload, and the veth benchmark](xdp-offload.md)

@@ -20,7 +20,7 @@ SYNTICK_INLINE uint64_t load_source_key(PacketView packet) {
 // source's first line, and later finds the sources.
 struct SourceBatch {
   std::span<const PacketView> packets;
-  // The first step copies these, because a reply may overwrite its SYN.
+  // PrefixSet's first step copies these, because a reply may overwrite its SYN.
   uint64_t keys[kMaxBatchSize];
   uint64_t ipv6_suffixes[kMaxBatchSize];       // the last 8 bytes, in wire order
   uint32_t prefix_bit_indexes[kMaxBatchSize];  // of PrefixSet

@@ -1,5 +1,7 @@
 #include "filter/limits/source_rates.hpp"
 
+#include <array>
+
 namespace syntick {
 
 void SourceRates::initialize(double rate, const KeyedHash& hash) {
@@ -17,7 +19,14 @@ SYNTICK_INLINE uint64_t SourceRates::get_debt(uint64_t entry, uint64_t now) {
 
 // `entry` may be its source's hash instead.
 SYNTICK_INLINE uint16_t SourceRates::get_summary_bits(uint64_t entry) {
-  return static_cast<uint16_t>(1U << (entry >> 60) | 1U << (entry >> 56 & 15));
+  // A table, because a variable shift takes three operations without BMI2.
+  static constexpr auto kBits = [] {
+    std::array<uint16_t, 256> bits{};
+    for (uint32_t byte = 0; byte < bits.size(); ++byte)
+      bits[byte] = static_cast<uint16_t>(1U << (byte >> 4) | 1U << (byte & 15));
+    return bits;
+  }();
+  return kBits[entry >> 56];
 }
 
 void SourceRates::count_completion(uint64_t source_key, const Segment& completion, int64_t slot,
