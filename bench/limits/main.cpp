@@ -172,4 +172,7 @@ void run_benchmark() {
 }  // namespace
 }  // namespace syntick::bench
 
-int main() { syntick::bench::run_benchmark(); }
+int main() try { syntick::bench::run_benchmark(); } catch (const std::exception& error) {
+  fmt::print(stderr, "bench-limits: {}\n", error.what());
+  return 1;
+}

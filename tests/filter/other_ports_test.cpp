@@ -72,7 +72,8 @@ TEST_F(OtherPortsTest, FloodsAreLimitedAndSpareOtherFlows) {
         ASSERT_TRUE(send_in_flood(flood, packet)) << time_ms;
       }
     }
-    EXPECT_NEAR(count_packets(Outcome::kOtherTraffic) - initial_count, kRate * kDurationMs / 1000, kRate / 8);
+    EXPECT_NEAR(count_packets(Outcome::kOtherTraffic) - initial_count, kRate * kDurationMs / 1000.0,
+                kRate / 8.0);
   }
 }
 

@@ -73,7 +73,7 @@ SYNTICK_INLINE uint64_t hash_flow_secretly(const KeyedHash& hash, const Flow& fl
 // Returns whether the flow was there.
 SYNTICK_INLINE bool insert_flow(OtherPortState::FlowGroup& group, uint64_t flow_hash, uint16_t fingerprint) {
   SharedWord<uint16_t>& seen = group.seen[(flow_hash >> 32 & 0xffff) * std::size(group.seen) >> 16];
-  const bool is_present = (seen.load() == fingerprint) | (group.passed.load() == fingerprint);
+  const bool is_present = std::min(seen.load() ^ fingerprint, group.passed.load() ^ fingerprint) == 0;
   seen.store(fingerprint);
   return is_present;
 }

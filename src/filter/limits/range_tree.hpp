@@ -53,6 +53,7 @@ class RangeTree {
     for (size_t count = root_ >= kNodeFlag ? keys.size() : 0; count != 0;) {
       const std::span indexes(pending, count);
       for (const uint16_t index : indexes) {
+        // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): each index is below keys.size()
         links[index] = nodes_[links[index] - kNodeFlag].get_bin(keys[index]);
         __builtin_prefetch(&bins_[links[index]]);
       }
