@@ -108,6 +108,16 @@ the burst overflows the filter's veth. The control with Linux's cookies had no f
 
 A SYN would be repeated sooner, so a stateless handshake makes one loss dearer. Only holding the request's payload would avoid that. In one of eight runs 5 clients were reset at that retransmission, and I did not find out why.
 
+A later attempt gave the control the same path: stock Linux with `tcp_syncookies=2`, behind a filter on standby. On four cores of a busy machine, two alternating runs each, of about 42,000 requests:
+
+| Server | Frames that the router's link to the filter dropped | Timeouts | Resets |
+|---|---|---|---|
+| Stock Linux | 17,264; 18,646 | 0; 0 | 0 |
+| syntick, with the filter answering | 10,424; 12,577 | 3,923; 3,573 | 0 |
+| The same at 87755aca, afterwards | 12,891; 12,316 | 3,286; 2,944 | 0 |
+
+So the link loses as much for stock Linux, and the difference is the timer. Linux drops the SYNs of a full queue, and a Linux client repeats those every second at first. The resets did not recur.
+
 ## Greeting clients that hung in an ACK flood
 
 A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs/s while a veth dropped frames. To see whether the server had lost them,
@@ -119,7 +129,17 @@ A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs
 | syntick | 0 | 156 | 1,844; 1,844 |
 | syntick with `--xdp` | 0 | 403 | 1,597; 1,597 |
 
-Every completion that reached admission was served, so these clients' last ACKs were lost before it, as with Linux's own cookies (S10). I did not find out why more were lost with XDP.
+Every completion that reached admission was served, so these clients' last ACKs were lost before it, as with Linux's own cookies (S10).
+
+A second attempt reproduced the excess with XDP (G8). It sent 100,000 forged ACKs/s, and slow frames until the backlog dropped three quarters of a UDP stream. Hung clients of 2,000, over IPv4, two runs each:
+
+| Server | Without XDP | With XDP on the veth |
+|---|---|---|
+| Linux with `tcp_syncookies=2`; its XDP program passes every frame | 92, 118 | 619, 441 |
+| syntick | 86, 114 | 1,013, 1,086 |
+
+Again every completion that reached the program opened its connection. So about half of the excess comes with any XDP program. The probable cause of the rest: a SYN that passes the backlog shows that it has room,
+and the ACK follows within microseconds, whereas XDP answers a SYN whatever the backlog holds. I did not test that.
 
 ## A reset 0.2 ms early
 
