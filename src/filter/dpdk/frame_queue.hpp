@@ -49,8 +49,11 @@ class FrameQueue {
   // Finishes `prefetches`. Frees the frames for which the ring has no room, and returns their number.
   uint32_t transmit_frames(std::span<rte_mbuf*> frames, PrefetchQueue& prefetches);
 
-  // The next batch has only frames of this queue.
-  void defer_stealing(int64_t now_ns) { next_steal_ns_ = std::max(next_steal_ns_, now_ns + 1); }
+  // For the time of a few batches.
+  void defer_stealing(int64_t now_ns) {
+    constexpr int64_t kDeferralNs = 200'000;
+    next_steal_ns_ = std::max(next_steal_ns_, now_ns + kDeferralNs);
+  }
 
   QueueRole get_role() const { return queue_.role; }
 
