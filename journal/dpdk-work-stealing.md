@@ -10,7 +10,7 @@ An attacker who knows a card's hash can cause the same on purpose.
 
 | Option | Verdict |
 |---|---|
-| Longer rings | They outlast a stall, but not 20 ms of a busy sibling thread. The main job now has 16,384, which [costs no more](dpdk-memory.md) than 8,192. |
+| Longer rings | They outlast a stall, but not 20 ms of a busy sibling thread. For one or two workers 16,384 costs 2 to 4% more than 4,096, but twelve share the last-level cache. |
 | Moving entries of the card's RSS table | A control operation, and too slow for a stall. memif has no such table. Not built. |
 | A software ring between receiving and filtering threads | Every frame would cross cores once more, and a receiving thread stalls too. Not built. |
 | **A worker with room in its batch fills it from another's ring** | Chosen. It costs nothing while every worker keeps up. |
@@ -38,3 +38,13 @@ bursts with which a stalled generator catches up.
 | With stealing | 16,384 | 0.27%; 12 | 0.15%; 11 |
 
 At 13 M the loss comes from a few trials, and stealing did not reduce it.
+
+The main job at 100 M on the Xeon, at 88deaa70, one run each. **None passed.** The hypervisor's share fell with the ring size, so these runs do not tell the two apart.
+
+| Ring | CPU time stolen | Flood answered | Players within 3 s |
+|---|---|---|---|
+| 16,384 | 15% | 72.8% | 94.57% |
+| 4,096 | 8.4% | 94.3% | 99.44% |
+| 2,048 | 1.6% | 98.96% | 99.94% |
+
+The last lost most of its frames in four seconds, in which the generator fell short too. Packing memif's mbufs has since removed up to half of the cache lines that a descriptor costs, so the scenario has 4,096.
