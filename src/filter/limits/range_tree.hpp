@@ -44,16 +44,16 @@ class RangeTree {
   // Calls report(index, is_contained) for each of up to kMaxBatchSize keys. The tree must not be empty. All
   // keys descend together, so that their cache misses overlap.
   SYNTICK_INLINE void find_keys(std::span<const Key> keys, auto report) const {
+    const size_t key_count = keys.size();
     uint32_t links[kMaxBatchSize];
     uint16_t pending[kMaxBatchSize];
-    for (size_t index = 0; index < keys.size(); ++index) {
+    for (size_t index = 0; index < key_count; ++index) {
       links[index] = root_;
       pending[index] = static_cast<uint16_t>(index);
     }
-    for (size_t count = root_ >= kNodeFlag ? keys.size() : 0; count != 0;) {
+    for (size_t count = root_ >= kNodeFlag ? key_count : 0; count != 0;) {
       const std::span indexes(pending, count);
       for (const uint16_t index : indexes) {
-        // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): each index is below keys.size()
         links[index] = nodes_[links[index] - kNodeFlag].get_bin(keys[index]);
         __builtin_prefetch(&bins_[links[index]]);
       }
@@ -68,7 +68,7 @@ class RangeTree {
         count += is_node;
       }
     }
-    for (size_t index = 0; index < keys.size(); ++index) {
+    for (size_t index = 0; index < key_count; ++index) {
       const Range* leaf = &ranges_[links[index]];
       uint32_t rank = 0;
       for (uint32_t offset = 0; offset < kLeafSize - 1; ++offset) rank += leaf[offset].last < keys[index];
