@@ -77,7 +77,7 @@ A segment without timestamps validates about once in 2^25. With random tuples th
 | Follow the numbers of every known flow | An idle session has shown none, so the flood would choose them. |
 | **Follow them from the completion, while the tuple is flooded** | Chosen. The completion's numbers are right, and a session that is wrongly held passes again once it backs off below 64 segments a second. |
 
-A bot with a real session can still send what it likes on that tuple. The limits per source bound only how many it opens.
+A bot with a real session can still flood that tuple. The limits per source bound only how many it opens.
 
 ## Speed
 
@@ -93,6 +93,9 @@ that other work kept busy, with 12 M sessions in 256 MiB:
 A SYN took 19 ns in memory. I did not time the last row's three changes apart; the prefetch of frames does not apply in memory. Before them, 45% of the vector code's time was spent waiting for memory. Afterwards the hashes
 have 42%, the summary 18%, the handshakes 8%, and the frames' prefetches 15%. The summary is a Bloom filter with one word for each bucket. Its words depend only on an entry's page and tag, so
 the sweep can rebuild them, and no counters are needed.
+
+The worker's SYN path has gained since. Nine later rounds gave 8.1 against 9.8 M/s, or 0.83, and three rounds of `bench/run dpdk` gave 0.88, 0.96 and 1.19. So a forged ACK still costs
+a little more than a SYN, and I missed the aim of costing less.
 
 A segment with IP options took 246 ns on the scalar path, and 83 ns once its headers were copied for the lanes.
 
