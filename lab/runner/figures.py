@@ -228,6 +228,8 @@ class Analysis:
         """Accepts that no client explains. A killed server's last counts are unknown, so it is left out."""
         results, connections = self.results, self._connections
         killed = {fault.index for fault in list_server_losses(results)}
+        if results.scenario.has_peers():
+            killed = set()  # peers open each other's connections, so only the fleet's sum can be compared
         is_on_surviving_server = ~numpy.isin(results.server_indexes, list(killed))
         totals = [
             node.counters

@@ -20,6 +20,8 @@ constexpr int64_t kFeedIntervalMs = 100;
 constexpr int64_t kMinFeedIntervalMs = 20;  // while the phase changes
 constexpr int64_t kPollIntervalMs = 10;
 constexpr int64_t kInspectionIntervalMs = 1000;
+// A report and a lookup of the routes take time for each peer, so each this many peers skip one more.
+constexpr size_t kPeersPerSkippedInterval = 128;
 
 }  // namespace
 
@@ -103,7 +105,10 @@ void Directory::inspect_host(WorkerContext& context) {
       try {
         if (settings != applied_settings || now_ms >= inspection_due_ms) {
           // A new service may have sessions already.
-          if (std::exchange(applied_settings, settings) != settings) listing_due_ms = now_ms;
+          if (std::exchange(applied_settings, settings) != settings) {
+            listing_due_ms = now_ms;
+            peer_routes_.reset();
+          }
           inspection_due_ms = now_ms + kInspectionIntervalMs;
           update_attachments(*settings);
           if (!is_steering_attached_ && has_peers_) inspection_due_ms = now_ms;
@@ -133,7 +138,10 @@ void Directory::update_attachments(const Settings& settings) {
     program_->detach_everywhere();
   } else if (!is_enabled_ || is_enabled.load() != 0) {  // otherwise `syntick server detach` has run
     if (!std::exchange(is_enabled_, true)) is_enabled.store(1);
-    routes = find_peer_routes(settings.config.peers);
+    if (!peer_routes_ ||
+        ++inspection_count_ % (1 + settings.config.peers.size() / kPeersPerSkippedInterval) == 0)
+      peer_routes_ = find_peer_routes(settings.config.peers);
+    routes = peer_routes_;
     is_steering_attached_ = program_->update_attachments(steering_programs_, routes->all_interface_indexes);
   }
   const std::scoped_lock lock(mutex_);
@@ -214,7 +222,8 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
   if (listing) exchange->apply_listing(*listing);
   exchange->publish_changes(is_accepting_(), has_route_, now_ms);
   gap_time_ms_ = exchange->get_gap_time_ms();
-  store_report(exchange->make_report(now_ms), owner_timeout_ms, now_ms);
+  if (++interval_count_ % (1 + routes->others.size() / kPeersPerSkippedInterval) == 0)
+    store_report(exchange->make_report(now_ms), owner_timeout_ms, now_ms);
   lock.lock();
   if (!keys.empty()) mss_ = keys.front().parameters.server.mss;
 }

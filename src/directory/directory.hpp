@@ -73,7 +73,11 @@ class Directory {
   std::atomic<bool> has_waited_ = false;
   std::atomic<int64_t> gap_time_ms_ = 0;
 
+  uint64_t interval_count_ = 0;  // of the feeds' thread
+
   // Of the thread that inspects the host.
+  std::optional<PeerRoutes> peer_routes_;
+  uint64_t inspection_count_ = 0;
   bool is_enabled_ = false;
   bool is_steering_attached_ = false;
   int64_t listing_time_ms_ = 0;
