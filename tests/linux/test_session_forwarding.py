@@ -823,6 +823,23 @@ def test_keepalives_open_a_connection_whose_ack_was_lost_but_not_a_moved_one(pai
     assert [len(server.application.peers) for server in pair.servers] == [2, 2]
 
 
+@pytest.mark.parametrize("service", SERVICES)
+def test_keepalives_open_a_connection_on_a_tuple_in_time_wait(pair, service):
+    pair.start_daemons(syn_cookies="always")
+    server = pair.servers[0]
+    server.replace_listener()
+    server.application = Application(server.listener, "close")
+    with pair.connect(service, 20_000) as session:
+        assert session.recv(1) == b""
+    wait_until(lambda: pair.clients.run_command("ss", "-Htn", "state", "connected") == "", "the close")
+    with drop_client_segments(pair, "tcp flags == ack"):
+        session = pair.connect(service, 20_000)
+    for option in KEEPALIVES:
+        session.setsockopt(*option)
+    assert session.recv(1) == b""
+    assert len(server.application.peers) == 2
+
+
 def test_xdp_passes_moved_sessions_in_a_flood_and_nothing_forged_is_forwarded(pair):
     for server in pair.servers:
         server.enable_xdp()

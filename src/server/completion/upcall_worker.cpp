@@ -100,8 +100,8 @@ void UpcallWorker::provide_expired_key(const Deferral& deferral, int64_t now_ms)
 // A client that waits for a greeting, and whose ACK was lost, sends only keepalives. So does an idle session
 // that has moved, which only the directory can rule out. Waiting for a repeat gives a forger no second guess.
 bool UpcallWorker::complete_before_keepalive(Deferral deferral) {
-  if (deferral.reason != Reason::kUnknownSegment || !deferral.retransmission.is_repeat ||
-      deferral.segment.payload_size > 1 || !directory_.is_complete())
+  if ((deferral.reason != Reason::kUnknownSegment && deferral.reason != Reason::kOutsideWindow) ||
+      !deferral.retransmission.is_repeat || deferral.segment.payload_size > 1 || !directory_.is_complete())
     return false;
   ++deferral.segment.sequence;
   if (Handshake handshake; !validate_completion(keys_, deferral.make_public_segment(), handshake) ||

@@ -155,10 +155,12 @@ SYNTICK_INLINE Verdict request_reset(Scratch& scratch) {
 SYNTICK_BPF_FUNCTION int sample_outside_segment(__sk_buff* packet) {
   const Context context;
   Scratch& scratch = *context.scratch;
-  return is_first_admission(scratch.stage) && is_bare_ack(scratch.segment) &&
-         is_unicast_source(scratch.segment.flow.source) &&
-         scratch.first_sample_bucket.take_tokens(kFirstSampleLimit, scratch.now_ms) &&
-         send_upcall(packet, context, Reason::kOutsideWindow);
+  if (!is_first_admission(scratch.stage) || !is_bare_ack(scratch.segment) ||
+      !is_unicast_source(scratch.segment.flow.source) ||
+      !scratch.first_sample_bucket.take_tokens(kFirstSampleLimit, scratch.now_ms))
+    return false;
+  update_retransmission_record();  // a repeated keepalive stands for a lost completion
+  return send_upcall(packet, context, Reason::kOutsideWindow);
 }
 
 // For a segment with neither a socket nor a cookie, which Linux would reset.
