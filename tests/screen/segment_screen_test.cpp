@@ -149,7 +149,8 @@ TEST_P(SegmentScreenTest, DecidesEveryPacketOfAMixedFloodAtEveryBatchSize) {
       }
     }
   }
-  EXPECT_NEAR(leaked_count, forged_count / SegmentScreen::kBudgetInterval, 1);
+  const uint64_t expected_count = forged_count / SegmentScreen::kBudgetInterval;
+  EXPECT_NEAR(leaked_count, expected_count, 1);
   EXPECT_EQ(count_passed(PassReason::kBudget), leaked_count + 1);
   EXPECT_EQ(filter_.get_counters().packets[static_cast<size_t>(Outcome::kScreened)].get(),
             forged_count - leaked_count + 99);
