@@ -52,6 +52,23 @@ I had taken a handshake for 0.3 ms. It was about 5 ms, in OpenSSL 3.0's generic 
 
 After the relays, the thread's largest item at 600 was walking `std::map`s of peers, so the links are in a vector. TLS state is created only once a peer has answered.
 
+## Fleets of real servers
+
+[Performance](../docs/performance.md#session-forwarding) has the four runs that passed, on an idle EPYC. From 60 to 200 servers a feed thread grew by 40%, and ten times the sessions added 5 MiB and 15%.
+A request's time at 200 is the same before and in the rehash; I suspect the router's flushes in turns, and did not check. The other runs:
+
+| Run | Result |
+|---|---|
+| **600 servers,** 16 MiB tables | **Never started.** The 32 CPUs were full from about 300 daemons on, with 57% of the time in the kernel, and after 8 minutes all had attached but the load had not begun. The daemons logged 3.5 M stale feeds. Memory was 109 GiB at 584 servers, of 128. |
+| 150 servers on 5 busy CPUs, with polls | Stopped at the lab's 60 s limit for readiness; 147 were ready about then. That profile found the arbiters' cost. |
+| 4 M sessions in 300,000 forged ACKs/s | Invalid twice. The first, directly after the 600, never started. The second lost 20% of its CPU time to the hypervisor, and rehashed 1.9 s late. No session broke, but requests had a p99.9 of 692 ms around the rehash and 315 ms before it, so the 250 ms are **not shown** in a flood. |
+
+The start at 600 was not profiled. The suspects are the attempts at peers that have not started, one a second for each pair (90,000/s at 300 daemons), and polls at their full budget (200,000 messages/s).
+Each is at most a few percent of a core on a server's own machine. The next step is a profile at 300, and then to start the daemons with short lists and reload the whole one.
+
+**An unmoved packet.** Eight hosts on one CPU, two of each kind, took turns at 300 exchanges of 64 bytes, 400 times. Stock Linux took 8,804 ns for an exchange. The median excess was 246 ns with 0.3.0, 261 ns without `peer` and 341 ns
+with it. So the goal of no extra cost is missed by 0.9%, which I attribute to the second program's call. The steering program could end the chain, but would then hide the packet from foreign programs and tc filters.
+
 ## Open
 
 - A start and a rotation still make N² connections and snapshots.
