@@ -47,6 +47,13 @@ mixed 70 M needs 4.2, and gets 6.
 All daemons start together and get the runner's requests together, so they also wake together. A real host has an idle core for that, but here the players'
 packets waited for whole time slices behind them. Their CPU time still counts for `max_server_core_increase`.
 
+## The bursts
+
+The main job had bursts of slow responses on all servers at once, without stolen time. Two full-size runs with one seed had them at the same times: 8.5, 12.9, 17.0 and 24.4 s, and
+9.5, 13.9, 18.2 and 26.5 s. In many, attempts also started late, by up to 141 ms. Those are two series with a period of 4.4 s, one for each client worker, and in that time a worker
+writes 8 MiB of records. The workers now keep their records and their lists of free ports in memory that they touch before the run.
+Linux's repeated SYN-ACKs, the earlier suspect, come at other times.
+
 ## What the mixed flood found
 
 With 99.6% screened, eight servers still took 1.07 more cores. Each forged ACK that reached one cost a [search](dead-session-search.md) of 0.45 ms, and the first 7,000 on each
