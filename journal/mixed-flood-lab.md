@@ -53,6 +53,23 @@ The main job had bursts of slow responses on all servers at once, without stolen
 9.5, 13.9, 18.2 and 26.5 s. In many, attempts also started late, by up to 141 ms. Those are two series with a period of 4.4 s, one for each client worker, and in that time a worker
 writes 8 MiB of records. The workers now keep their records and their lists of free ports in memory that they touch before the run.
 Linux's repeated SYN-ACKs, the earlier suspect, come at other times.
+The cause was inferred from those times. No quiet full-size run has confirmed the cure: the one below had late starts at other times, beside 10% of stolen time.
+
+## At full size
+
+`mixed-flood.toml` at 70 M, on the Xeon's 32 vCPUs, with 12 filter and 6 memif workers. **No run has passed.**
+
+| Run | Stolen, % | Verdict | Screened, %: all; worst window | Within 3 s, % | SYNs answered, % | p99: attempts; sessions, ms | Servers' cores | Broken; half-accepted |
+|---|---|---|---|---|---|---|---|---|
+| Starved feeds, rings of 16,384 | 18 | invalid | 0.08; 0 | 98.3 | 83.9 | 3,030; 385 | +1.06 | 0; 0 |
+| Other programs took 3.7 of the filter's CPUs | 3.9 | invalid | 99.82; 99.78 | 65.8 | 77.4 | 28,417; 25,412 | +0.76 | 2,980; 64,356 |
+| Nearly idle machine, rings of 4,096 | 9.6 | failed | 99.81; 99.76 | 99.67 | 95.6 | 1,034; 268 | +1.53 | 0; 0 |
+
+In the second, the segment rings of the workers that shared a CPU presumably stayed full, and a flow always hashes to the same ring. The third accepted 11 of 680 M forged ACKs, against a bound of 62.
+Its hosts' 12 CPUs were saturated, with about 180 threads of the daemons waiting, so its rise in cores is a lower bound. The runner's samples were then up to 5 s apart, and so were its windows; the gateway now has a timer of its own.
+With `peer` the hosts need 9 cores before the flood, against 6 to 7 without, so `one-filter.toml` keeps it off, and keeps its 100,000 unfiltered SYN/s.
+
+The runs' extra 60 to 100 s on the EPYC did not recur on the Xeon. Each run now prints the time of its stages: 11 to 17 s of start-up, 6 to 12 for the sessions and 4 of cleanup.
 
 ## What the mixed flood found
 

@@ -48,7 +48,7 @@ that hit all servers at once.
 - On the EPYC, the p99 of each second doubles at 9 to 11 s and 17 to 19 s. That is 7 and 15 s after the unfiltered flood, when Linux repeats its SYN-ACKs on all
   60 servers. The timing is the only evidence.
 - Both good runs on the Xeon had a burst at 24 s, and one at 10 or 14 s, with little stolen time and no rise in any role's CPU. In some the clients started late too.
-  The clients alone, at full load, never did. **The cause is unknown.**
+  The clients alone, at full load, never did. [A later analysis](mixed-flood-lab.md#the-bursts) points to their record files.
 
 **What stands in the way.** On the Xeon, the hypervisor withheld 15 to 25% in six of eight runs, mostly once the workers polled. On the EPYC, twelve workers
 answered 84 M alone, and 52 to 64 M beside the hosts. Its workers differed by up to 47% (4.6 to 6.7 M), and RSS gives each the same share, so the slowest sets the rate.

@@ -24,6 +24,7 @@ FULL_SCALE_CORE_COUNT = 32
 MAX_FILTER_UTILIZATION = 0.5
 CALIBRATION_INTERVAL_S = (1, 4)
 MAX_LOAD_REDUCTIONS = 4
+SPEED_CHECK_PREFIXES = ("success", "flood answered", "handshake excess", "session excess", "server core")
 # Each scenario, and its flood as a share of the rate that passed before it.
 STAGES = {"one-filter": 1, "mixed-flood": 0.7}
 
@@ -71,9 +72,9 @@ def _measure_capacity(original: Scenario, output_directory: Path) -> float:
 def is_overloaded(report: Report) -> bool:
     """Whether the run missed only what a lighter load can cure."""
     failed_names = {check.name for check in report.checks if check.is_measured and not check.has_passed}
-    has_violation = any(item.verdict == "violated" for name, item in report.promises.items() if name != "P4")
-    is_safe = failed_names.isdisjoint([*SAFETY_CHECK_NAMES, "crashes"]) and not has_violation
-    return report.verdict != "passed" and is_safe
+    if report.verdict == "invalid":
+        return failed_names.isdisjoint(SAFETY_CHECK_NAMES)
+    return bool(failed_names) and all(name.startswith(SPEED_CHECK_PREFIXES) for name in failed_names)
 
 
 def _run_stage(name: str, scenario: Scenario, scale: float, output_directory: Path) -> list[Report]:
@@ -123,6 +124,8 @@ def _run_demo() -> int:
     print("\n== Verdict\n")
     for report in reports:
         print(f"{report.settings.name:<13}{report.verdict:<9}{_describe_load(report.settings.scenario)}")
+        for check in (item for item in report.checks if not item.has_passed):
+            print(f"    {check.name}: {check.detail}")
     return EXIT_CODES[reports[-1].verdict]
 
 

@@ -132,6 +132,7 @@ class MachineRun:
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:
             monitor_task = tasks.create_task(monitor.run())
+            memif_task = tasks.create_task(monitor.sample_memif_gateway())
             phase_task = tasks.create_task(monitor.sample_phases())
             announcements_task = tasks.create_task(timeline.announcements.run())
             if fleet.memif_gateway and not self._machine.client_workers:
@@ -142,6 +143,7 @@ class MachineRun:
             if len(record.settings.inventory.machine) > 1 and fleet.nodes:
                 await self._wait_for_remote_clients()
             monitor_task.cancel()
+            memif_task.cancel()
             phase_task.cancel()
             announcements_task.cancel()
         await monitor.take_samples()

@@ -45,7 +45,8 @@ def reserve_dpdk_cpus(machine: Machine, scenario: Scenario) -> DpdkCpus:
 
 
 def _list_threads(process: Process) -> list[int]:
-    return sorted(int(path.name) for path in Path(f"/proc/{process.pid}/task").iterdir())
+    """Empty once it has exited."""
+    return sorted(int(path.name) for path in Path(f"/proc/{process.pid}/task").glob("*"))
 
 
 def _list_packet_workers(process: Process) -> list[int]:

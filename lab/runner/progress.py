@@ -2,6 +2,7 @@
 import asyncio
 import collections
 import itertools
+import math
 import os
 
 import numpy
@@ -59,6 +60,12 @@ class Monitor:
             if second:
                 print(self._format_progress(second, sample_offsets[0]), flush=True)
 
+    async def sample_memif_gateway(self) -> None:
+        """On whole seconds, where its rates change, however slowly the nodes answer. Cancel it."""
+        while gateway := self._fleet.memif_gateway:
+            await self._clock.sleep_until(max(0, math.floor(self._clock.get_time_s()) + 1))
+            await gateway.take_sample()
+
     async def sample_phases(self) -> None:
         """Reading every thread's times takes too long to do each second."""
         phases = self._record.settings.scenario.phase
@@ -74,8 +81,6 @@ class Monitor:
             self._record.cpu_time_samples.append(CpuTimeSample(self._clock.get_time_s(), times))
 
     async def take_samples(self) -> None:
-        if self._fleet.memif_gateway:  # first, because its rates change on whole seconds
-            await self._fleet.memif_gateway.take_sample()
         usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds(self._cpus))
         # The filters come first, because a criterion divides their CPU time by the samples' interval.
         for process in sorted(self._supervisor.processes, key=lambda process: process.role != "filter"):

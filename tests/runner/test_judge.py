@@ -600,6 +600,9 @@ def test_demo_reduces_the_load_only_after_a_run_that_was_merely_slow(run):
     assert not is_overloaded(run.judge())
     run.delay_responses(slice(0, 1000), is_impaired=False)
     assert is_overloaded(run.judge())
+    run.server_samples[-1].syns += 1
+    assert not is_overloaded(run.judge())
+    run.server_samples[-1].syns -= 1
     run.connections["outcome"][FIRST_SESSION] = Outcome.RESET
     assert not is_overloaded(run.judge())
 

@@ -72,8 +72,8 @@ EXTRA_OVERRIDES = {
     "faults-at-peak": ['lab.nodes="simulated"'],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
-    # A ring holds 0.8 s, as for one-filter. A feed that stalls for 1 s rightly suspends the screening, so
-    # the test judges the whole run's share.
+    # A ring holds 0.8 s, as for one-filter. So small a flood takes long to start the screening, so
+    # the test asks for 99% of the whole run, not of each second.
     "mixed-flood": [
         'lab.nodes="simulated"', "fleet.peers=true", "peak_flood_pps=9e6", "pass.min_handshakes_in_flight=1",
         "pass.min_flood_screened=0",
@@ -206,7 +206,7 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     expected_verdicts = dict.fromkeys(EXPECTED_PROMISES.get(name, DEFAULT_PROMISES).split(), "held")
     assert verdicts.items() >= expected_verdicts.items()
     if name == "mixed-flood":
-        assert report["figures"]["memif_flood"]["screened_share"] > 0.5
+        assert report["figures"]["memif_flood"]["screened_share"] >= 0.99
 
 
 @pytest.mark.slow
