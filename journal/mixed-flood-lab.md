@@ -17,7 +17,7 @@ Xeon while its other 27 were busy, one frame per packet over memif.
 | Bots | A generator of their own would need a second path and TCP. | One more kind of connection in the clients' process, without an entry in the address pool. |
 | `max_connections` on Linux | A server has several application processes above 19,000 descriptors. Equal parts of the limit would refuse early. | One counter in a shared file. |
 | `peer` on simulated servers | The product's forwarding is BPF. A second copy of its arbiter and ranks would test only itself. | The product's feed, so that tunnel filters screen, and a table of owners in shared memory without lag. P9 is not exercised. |
-| A demo that passes on any idle machine | A calibration without the hosts was wrong by a factor of two on the EPYC. | Start at half of the capacity, and halve the load after a run that misses only speed criteria. Every run is listed, and a safety check ends the demo. |
+| A demo that passes on any idle machine | A calibration without the hosts was wrong by a factor of two on the EPYC. | Start at half of the capacity, and halve the load after a run that misses only speed criteria. Every run is listed, and any other failure ends the demo. The mixed flood is no stage of it, because no full-size run has passed. |
 
 ## The generator's cost
 

@@ -24,16 +24,7 @@ FULL_SCALE_CORE_COUNT = 32
 MAX_FILTER_UTILIZATION = 0.5
 CALIBRATION_INTERVAL_S = (1, 4)
 MAX_LOAD_REDUCTIONS = 4
-SPEED_CHECK_PREFIXES = ("success", "flood answered", "handshake excess", "session excess", "server core")
-# Each scenario, and its flood as a share of the rate that passed before it.
-STAGES = {"one-filter": 1, "mixed-flood": 0.7}
-
-
-def _reduce_load(original: Scenario, factor: float) -> Scenario:
-    """Keeps the limit on the servers' cores, because it goes with their number."""
-    scenario = scale_scenario(original, factor)
-    scenario.pass_.max_server_core_increase = original.pass_.max_server_core_increase
-    return scenario
+SPEED_CHECK_PREFIXES = ("success", "flood answered", "handshake excess", "session excess")
 
 
 def scale_to_cores(original: Scenario, core_count: int) -> tuple[Scenario, float]:
@@ -41,8 +32,6 @@ def scale_to_cores(original: Scenario, core_count: int) -> tuple[Scenario, float
     share = min(1, core_count / FULL_SCALE_CORE_COUNT)
     scale = float(f"{share**1.5:.2g}")
     scenario = scale_scenario(original, scale)
-    if limit := original.pass_.max_server_core_increase:
-        scenario.pass_.max_server_core_increase = limit * share
     scenario.fleet.servers = round(original.fleet.servers * share)
     for event in scenario.event:
         if event.role == "server":
@@ -77,15 +66,15 @@ def is_overloaded(report: Report) -> bool:
     return bool(failed_names) and all(name.startswith(SPEED_CHECK_PREFIXES) for name in failed_names)
 
 
-def _run_stage(name: str, scenario: Scenario, scale: float, output_directory: Path) -> list[Report]:
+def _run_within_capacity(name: str, scenario: Scenario, scale: float, output_directory: Path) -> list[Report]:
     """Halves the load while this machine cannot carry it. Returns every run's report."""
     print(f"\n== {scenario.description}")
     reports: list[Report] = []
     for reduction_count in range(MAX_LOAD_REDUCTIONS + 1):
         factor = 0.5**reduction_count
-        scaled = _reduce_load(scenario, factor)
+        scaled = scale_scenario(scenario, factor)
         print(f"\n{'That was too much for this machine. ' if reports else ''}{_describe_load(scaled)}\n")
-        directory = output_directory / (f"{name}-{reduction_count + 1}" if reports else name)
+        directory = output_directory / f"run-{reduction_count + 1}" if reports else output_directory
         reports.append(run_locally(name, scaled, scale * factor, directory))
         if not is_overloaded(reports[-1]):
             break
@@ -101,26 +90,15 @@ def _describe_load(scenario: Scenario) -> str:
 
 def _run_demo() -> int:
     parser = argparse.ArgumentParser(prog="lab/demo-dpdk", description="Runs the main job on DPDK.")
-    parser.add_argument("--output", type=Path, default=Path("out/dpdk"), metavar="DIR")
+    parser.add_argument("--output", type=Path, default=Path("out/one-filter"), metavar="DIR")
     output_directory, core_count = parser.parse_args().output, get_usable_core_count()
-    reports: list[Report] = []
-    max_rate = None
-    for name, rate_share in STAGES.items():
-        scenario, scale = scale_to_cores(load_scenario(SCENARIO_DIRECTORY / f"{name}.toml"), core_count)
-        if max_rate is None:
-            print(f"== Measuring the filter's capacity\n\nThe full size needs {FULL_SCALE_CORE_COUNT} cores.")
-            capacity = _measure_capacity(scenario, output_directory / "calibration")
-            print(f"\nOn these {core_count}, the filter answered {format_count(capacity)} SYN/s.")
-            max_rate = MAX_FILTER_UTILIZATION * capacity
-        else:
-            scenario = _reduce_load(scenario, reports[-1].settings.scale / scale)
-            scale = reports[-1].settings.scale
-        rate = min(scenario.get_peak_flood_rate(), rate_share * max_rate)
-        scenario.set_peak_flood_rate(float(f"{rate:.2g}"))
-        reports += _run_stage(name, scenario, scale, output_directory)
-        if reports[-1].verdict != "passed":
-            break
-        max_rate = reports[-1].settings.scenario.get_peak_flood_rate()
+    scenario, scale = scale_to_cores(load_scenario(SCENARIO_DIRECTORY / "one-filter.toml"), core_count)
+    print(f"== Measuring the filter's capacity\n\nThe full size needs {FULL_SCALE_CORE_COUNT} cores.")
+    capacity = _measure_capacity(scenario, output_directory / "calibration")
+    print(f"\nOn these {core_count}, the filter answered {format_count(capacity)} SYN/s.")
+    flood = scenario.flood[0]
+    flood.rate_pps = min(flood.rate_pps, float(f"{MAX_FILTER_UTILIZATION * capacity:.2g}"))
+    reports = _run_within_capacity("one-filter", scenario, scale, output_directory)
     print("\n== Verdict\n")
     for report in reports:
         print(f"{report.settings.name:<13}{report.verdict:<9}{_describe_load(report.settings.scenario)}")

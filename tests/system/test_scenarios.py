@@ -72,11 +72,11 @@ EXTRA_OVERRIDES = {
     "faults-at-peak": ['lab.nodes="simulated"'],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
-    # A ring holds 0.8 s, as for one-filter. So small a flood takes long to start the screening, so
-    # the test asks for 99% of the whole run, not of each second.
+    # A ring holds 0.8 s, as for one-filter. Each start of screening passes 1,000 segments, which is 6% of
+    # a second and 0.24% of the run. So the test asks for 98% of the run, which allows four more takeovers.
     "mixed-flood": [
         'lab.nodes="simulated"', "fleet.peers=true", "peak_flood_pps=9e6", "pass.min_handshakes_in_flight=1",
-        "pass.min_flood_screened=0",
+        "lab.ring_size=16384", "pass.min_flood_screened=0",
     ],
     # One dead session in 2,900 matches a live cookie by chance and gets no reset. To tell that from a
     # violation of 99%, the restarted server needs over 200 sessions.
@@ -206,7 +206,7 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     expected_verdicts = dict.fromkeys(EXPECTED_PROMISES.get(name, DEFAULT_PROMISES).split(), "held")
     assert verdicts.items() >= expected_verdicts.items()
     if name == "mixed-flood":
-        assert report["figures"]["memif_flood"]["screened_share"] >= 0.99
+        assert report["figures"]["memif_flood"]["screened_share"] >= 0.98
 
 
 @pytest.mark.slow
