@@ -56,3 +56,22 @@ same bounded cost.
 The burst that lets 8,000 forgotten sessions queue at once also gave the first 7,000 forged ACKs of each server a search. That took 15% of a core for 20 s, or 9 cores on 60 servers.
 A smaller burst for bare ACKs would have left greeting clients with an unknown cookie without a reset. So they keep their searches, but in a queue of their own that gets 2.5% of a core, which is about
 what their steady budget costs. The first 200 are still searched at once.
+
+## The budgets and exceptions in 0.4.0
+
+The process therefore searches: it tries every sequence offset in the window that the SYN-ACK announced, under every live key, and
+resets only if none validates. It also resets once the retransmissions are 3.5 s apart, even a new client that has lost its first segment each time.
+A connection that this server has just aborted needs no search. Searches get at most 15% of a core, and those for bare ACKs 2.5%. Under a heavy ACK flood only retransmitted data is searched at once.
+
+When searches fall behind or the process is down, a segment is reset at its third transmission.
+
+A bare ACK may also be a completion whose key has not reached this server yet, also on a tuple that is in use. It waits 5 s, unless the server has
+answered a SYN itself in the last second, and has neither restarted nor opened a connection for a filter in the last 10 s. A bare ACK with a cookie that an emergency rotation
+revoked in the last 200 s is reset, even in an ACK flood or on a tuple that is in use. One whose cookie expired in that time needs no search, so it is reset
+up to 200 forged ACKs per second for each CPU. A stateful firewall may drop it first, as on stock Linux.
+
+A segment of a dead session without timestamps matches the search by chance about once in 2,700. That session gets its
+reset once its retransmissions are 3.5 s apart.
+
+An RST for a `reject` rule, a closed port or a missing key is not remembered, because it may be lost. If the cause ends while the cookie is valid, a
+retransmission opens the connection, and so does a late copy. As in any TCP service, a reset does not mean that the request was not served.

@@ -67,3 +67,20 @@ The other audits still have none.
 
 A model reviewer accepted that if a test keeps the case without a store: a server's own cookies, with requests in flight at the kill, served once within 3 s of the restart.
 The new test asserts all but the 3 s. That failed after an outage of 7.5 s whose bare ACKs were lost, because a completion with data is decided at the client's next retransmission.
+
+## The rules in 0.4.0
+
+The verdict on a rebuilt SYN has one source, the *observer*: a netfilter program after the last rule, and a private listener that discards the
+SYN. The packaged unit keeps both in systemd's descriptor store, so they outlast a crash and `systemctl restart`, but not `systemctl stop`.
+
+| While the process is down or paused | New SYNs | Completions of a filter's cookies |
+|---|---|---|
+| The host has no netfilter hook | Get cookies | Open |
+| The observer exists, and the nftables ruleset is unchanged | Get cookies | Open, if the rules accept their SYN |
+| The nftables ruleset has changed, or the observer is gone | Linux answers with its own numbers | Wait in a queue for the process, which then shows the rules each SYN once |
+
+A pause counts after 1 s. Completions also wait for the moment between a host's first rule and the observer's attachment; one with data is decided at its retransmission.
+The last row also applies under another supervisor, and on a kernel without `nft.base_seq` in `struct net`.
+Only the process removes a TIME_WAIT socket that ignores RSTs (`tcp_rfc1337=1`), so a filter's client on such a tuple waits too.
+
+If a client's ACK and first data reach two CPUs, one waits until the other has finished, or has stalled for 0.5 s.

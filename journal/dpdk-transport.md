@@ -99,3 +99,14 @@ which is 0.7 ms of it. A long sleep of 0.1 ms would avoid that, at about four ti
 - No tested driver accepts the rules for segments, and QEMU's igb applies none of those that it accepts. Their effect is measured only with a memif peer that sorts the frames.
 - Bonds, and a second port.
 - ThreadSanitizer does not run this program, because it cannot see the fences in DPDK's rings and libraries.
+
+## The queues in 0.4.0
+
+| Queues, with W workers | Frames | Flow rule |
+|---|---|---|
+| 2W | The host's: BFD, BGP, ARP, neighbour discovery | By the addresses of the TAP device and its VLANs, and for ARP and solicitations |
+| W to 2W - 1 | Sessions' segments and completions | TCP without the SYN flag |
+| 0 to W - 1 | SYNs and everything else | None: the card's hash |
+
+The queues only set priorities: each handles any frame. The emulated igb accepts the rules for ARP and for the host's IPv4 addresses. After a reload, the frames of a
+removed address are still returned, until a restart. The package's udev rule gives the VFIO groups to the group `syntick`, so the unit runs without root.

@@ -49,3 +49,30 @@ delays of 2 and 3 s were not.
 Now the timeout starts once the routes are read, and a node that missed a poll gets 500 ms in the next, or twice the slowest reply's
 time. The two changes were not measured separately. A timeout of 500 ms for every node, as in `insert`, was not built: `status` would
 report a slow node as silent. `status --watch` keeps 1.5 s for every node, so that it finds a distant node that returns.
+
+## Every finding in 0.4.0
+
+`status` takes about a second, or up to 5 s of probing with 600 servers or a fault. A new port is probed only once the filters have it too.
+
+| Finding | `status` | `insert` |
+|---|---|---|
+| No reply within 1.5 s, a wrong MAC, not ready, or another role than the inventory's | at risk | refuses |
+| Another fleet, secret or fleet parameter, or a clock more than the skew from the others | at risk | refuses |
+| A filter has a service that a server lacks, or a newer cookie revision | at risk | refuses |
+| A filter's MTU is below both 1,500 and a server's | at risk | refuses |
+| A filter would [screen](../docs/screening.md) a server's sessions, because it lacks that server's feed | at risk | refuses |
+| Probes fail at a filter, or a server opens connections but none for a cookie | at risk | undoes |
+| A control reaches another server than its probe, without `peer`; a server opens no connection for one of its services; probes are lost elsewhere (named `fleet`); a key kept past its expiry; more than 10% of SYNs shed | at risk | goes ahead |
+| A server is draining, whatever else it reports, or withdrawn by the router while unready or silent, or idle because the router sends it next to nothing; more than 1% shed; other services than most nodes; one rotation step behind; a failing keyring source; controls that cross a filter; a standby filter that announces no route; a filter's incomplete directory, which suspends screening | warning | goes ahead |
+
+Without `route_status_command`, a silent server counts as withdrawn if the other servers receive all probes; beyond about 60
+servers that takes too long, so use `--exclude`. A filter outside the path does not count towards the share of players at risk. Its problems still make `status` exit with 1.
+
+Checks all nodes first. Unless there is one server, or every server has each other's current feed, it then proves that the
+insertion moves no flow: each new filter sends the router the SYNs of 32 probes' tuples for each address family, and they must reach the same
+servers as the probes did. That takes about a second and diverts no player. `--dry-run` stops there.
+
+It then runs the route command and probes for up to 5 s, from when this machine can send its first probe.
+If the command fails, the router lacks a route, traffic bypasses a filter, a service address becomes unreachable
+or cookies open no connections, it removes the filters that
+it added, says why and exits with 1. If the probes prove neither success nor failure, it says that it could not verify, and exits with 0.

@@ -48,3 +48,13 @@ A fixed prefix length fails either way: /24 shows nothing of random sources, and
 
 The first end-to-end run said "in the path from the start" of a filter that `watch` had inserted a second late. A flood that only the sum over the servers shows is dated when it is named,
 which was after the insertion. The report now dates the start by the SYN counts of the earlier polls, and counts the players from there, since the onset harms them most.
+
+## How a report is computed
+
+`watch` writes the reports every 2 s, in under 1 MiB, and a restarted `watch` continues the current one.
+
+- Ports, sources and layouts come from samples of the flood's kinds and services, which include real players' packets of those kinds.
+- A source is listed as an address, or as the longest prefix that has 5% of the flood: /24, /16 or /8, and /64, /48 or /32 for IPv6. Its share excludes the longer
+  ones. Sources may be forged, and many equal /8s mean that they are.
+- A layout is a SYN's TCP options in their order, with a number for an unknown one.
+- A server that does not reply counts as an average one in the connection rates.

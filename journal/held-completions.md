@@ -145,3 +145,23 @@ and the ACK follows within microseconds, whereas XDP answers a SYN whatever the 
 
 One audit saw a held client reset after 59.9998 s, where the manual says 60. Its other resets came from 0.5 ms after that. The arrival time is rounded down to a millisecond, so the
 deadline could be up to one early. The process now takes a held segment as due one millisecond later. The audit's limit is unchanged.
+
+## The timers in 0.4.0
+
+A client that waits for a greeting sends its completion only once. If its connection cannot open yet, the process *holds* the
+completion and submits it again: every 300 ms for a full accept queue, and as often as a client would retransmit its SYN for a
+firewall's drop. A completion that finds the CPU's backlog or conntrack's table full is held likewise.
+
+The server holds no payload. A client that has sent data is served at its next retransmission, which may come 107 s after the first.
+
+| After 60 s | Result |
+|---|---|
+| The accept queue is full, or the client has sent data and the queue was full in the last 2 s | Reset |
+| The firewall still drops its SYN | Forgotten without a reply, or reset if conntrack's table is full |
+| Otherwise | The connection opens |
+
+No client is reset earlier.
+
+A held completion stays valid when its slot or key expires, unless an emergency rotation revokes the key, or the process is down for over
+two slots (140 s) or its key lease. It survives a restart of the process, and an outage of the network for 3 minutes. While the process is down,
+nothing submits it.

@@ -72,3 +72,20 @@ filter's packet path (`filter`, `lanes`, `io`, `filter_daemon`) is compiled as b
 seconds on 6 cores that other jobs shared. The largest units are `cli` (36 s), `commands` (29 s) and `model` (26 s).
 From a fresh clone on 2 cores, without a compiler cache and with CI on the other cores, the build took 129 s and
 `make demo` 190 s in all (one run).
+
+## The admin endpoint's internal parts
+
+Only the fleet commands use these, so the manual just names them.
+
+| Path or field | Content |
+|---|---|
+| `/samples` | For [`capture`](../docs/commands.md#capture) and `watch`: the latest sampled headers, [encrypted](../docs/keyring.md) for the holders of the keyring. |
+| `/relay` | Of an XDP or DPDK filter, for [`insert`](../docs/commands.md#insert): sends the SYNs of `?packets=HEX,HEX` to the router, if they are new probes for a service with the fleet's key. |
+| `probes` | For the fleet commands: `log_id`, `first_index` and hexadecimal `records` of the [probes](../docs/commands.md#probes) seen, from `?probe_index=N` on. |
+
+`status` and `watch` also apply that threshold to the sum of the nodes' `excess_rates`, so they name a flood that is spread over the
+servers. Its `rate` is that sum, and its start is the time at which the command saw it. Only a flood that a node names shortens the waits
+of `insert` and `watch`.
+
+Under systemd a node has started once it is ready or after 1 s, and shows the text of `/ready` as its status. The alerts catch a 30 s pulse at any scrape
+interval up to a minute.

@@ -93,3 +93,28 @@ I first deleted the code for port clashes on reversed entries, and a review show
 are back. `detach` no longer waits for it.
 
 Tests: tests/linux/kernel/test_kernel_opening_beside_nat.py, and the ruleset `after_established` in test_kernel_firewall.py.
+
+## The choice of a method in 0.4.0
+
+On a host with any NAT chain, Linux resets the ACK that opens a connection from a cookie if that ACK is in the original direction of a conntrack
+entry. So that one packet gets special treatment. Every other packet has the entry of the SYN, with its direction, translation, mark, labels and timeout policy.
+
+| Method | The rules see the ACK as | First choice if | Table |
+|---|---|---|---|
+| Untracked | `ct state untracked`, already translated | None of the conditions below holds | `syntick_notrack` |
+| Tracked | `ct state established` and `ct direction reply`, with the SYN's translation and mark, in zone 63993 | The flow is translated or has a `ct mark`, or a rule uses `ct state` or `ct mark` (of iptables-legacy, only in the `filter` table) | `syntick_opening` |
+
+If the rules refuse one method, the server tries the other, and keeps the one that works for that service until a rule is deleted. The self-test
+normally finds it. If only some clients meet the rule, the first ones wait for about 1.5 s. If the rules refuse both methods, the server is not ready ([N12](../docs/known-issues.md)).
+
+The ACK is always untracked before Linux 6.11, and for a translated or marked flow on Debian's builds of
+Linux 7.3, which let no BPF program edit an entry. Accept it then, as with `ct state new,untracked`.
+With source NAT in INPUT, the ACK has the new source address in PREROUTING already. A local IPv4 address needs `accept_local=1` on the interface ([N27](../docs/known-issues.md)).
+
+A third table, `syntick_resync`, exists wherever conntrack follows a `raw` chain. Conntrack needs a second SYN to adopt the cookie's number. So that no limit
+counts it, that segment passes `raw` on `lo` with PSH and ACK, and this table makes it a SYN.
+
+The process adds a table to the family `ip` or `ip6` when the self-test or a connection needs it, and restores it after a firewall's reload. Completions that need
+one of the first two wait meanwhile. It deletes a needless table 5 s after a rule's deletion or its own start, and `syntick server detach` deletes them all. Only `syntick_opening` keeps
+conntrack on. `syntick check --host` adds missing tables for its own duration. Do not use zone 63993, or the packet marks and priorities
+`0xf9f9f9f7` to `0xf9f9f9f9`.

@@ -110,3 +110,28 @@ The real runs have at most 2,000 players a second, so I also tried 30,000 on a l
 the connections, and two of four runs failed. In the one that I examined, `watch` ejected two healthy filters beside the faulty one, since half of their probes
 were lost too: **it cannot tell a filter's fault from an overloaded link of that filter.** With RPS and 12 servers, eight of eight runs were right, within
 2.7 s, and 9.9 s for a tenth.
+
+## The rules in 0.4.0
+
+Nodes recognize a probe by a keyed mark, and answer it with a cookie even on standby or under overload.
+Most probes end at the server's BPF program; `watch` normally sends 60 of those per second for each filter. About one probe per server every 2 s,
+and two per filter each second, open a connection, which the application sees reset without data. `status` and `insert` open one for each
+server and service.
+
+Each service, and each of the `probe_ports` in a port range, has a verdict of its own. A range without any is not verified, and only its
+first port gets probes, which open no connection.
+
+A filter is blamed only if probes fail while their controls succeed:
+
+| Failure | Control |
+|---|---|
+| A probe is lost | The same tuple with DSCP 3, which the [router](../docs/deployment.md#router-requirements) sends past the filters, to the same server |
+| A server opens no connection for a cookie | The same path, with a SYN that the server answers itself |
+
+If the router diverts the controls too, `status` warns. A sole filter that forwards only some flows is then not blamed, nor is
+one that replies to `/status` but receives no probe. If the router hashes the ingress port, a control reaches another server, and a sole filter
+is blamed for what it forwards only if it loses over 30%.
+
+Probes need a player's route to the service, which may cross a NAT, and `CAP_NET_RAW`. On the router itself they also need
+`CAP_NET_ADMIN`, because they come from 198.18.255.0/24 and 2001:db8:0:ff::/64 behind a temporary device, `syntick-probeN`. The
+firewalls must allow their source as they do a player, and at least 10 connections/s from it. Where probes cannot take the players' path, each command says why.

@@ -30,3 +30,13 @@ The self-test already found a forwarded service, and left it to Linux. It now se
 
 The host runs one more process, which is never ready. Each forwarded segment costs a conntrack lookup instead of a socket lookup, and a cookie check
 if it does not fit its entry. Other services pay for one comparison of the policy and one of `tc_index`. None of this was measured.
+
+## What the container's server checks in 0.4.0
+
+The container's server is ready only while the host's process runs, has that service, and is not [refused](../docs/firewalls.md#supported-hosts). It also resets a cookie
+whose SYN the host's rules have not seen. The host is the network namespace at the other end of the container's veth or netkit device, if that has NAT.
+The container's server cannot check NAT on another machine, whose rules then see no SYN that a filter has answered.
+
+If NAT forwards only some sources, the first such client with a cookie reveals that, and is reset unless the container has a server.
+If NAT redirects that port for the others, the host's server then issues no cookie for it, and is unready until
+[the rules change](../docs/firewalls.md#how-the-server-finds-them). Give the forwarded clients a port of their own.

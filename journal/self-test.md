@@ -80,3 +80,18 @@ An idle daemon with two services takes 0.7% of a core, all threads and checks in
 With NAT, losing a quarter of the conntrack segments made the server unready within 2 s, which resets a filter's clients. The last resort picked up the
 flow in the client's direction, NAT detached the request socket, and Linux's reset counted at once. That entry is now a silent failure, which must
 repeat. By the source, an attempt that outlasted its 10 ms could also delete the next one's entry, so the steering program drops it.
+
+## The SYNs that it sends in 0.4.0
+
+The test normally uses up no firewall limit, because it sends SYNs only as follows:
+
+| The host has | A SYN passes | To reveal |
+|---|---|---|
+| A PREROUTING chain | PREROUTING | NAT, TPROXY and zones |
+| SYNPROXY for any port | All rules | Whether it answers for the service |
+| Rules that drop the test's ACK, or keep it from conntrack | All rules | Whether they accept it after its SYN, as with connection marks |
+
+Each is repeated after a change of the rules, and every 30 s. iptables-legacy announces no change, so with its `raw`, `mangle` or `nat` table that is every 1.5 s.
+Of a port range, the test covers the listening ports, the first 64, and those on which NAT has translated a client. On a host with NAT, one SYN for every port
+also passes PREROUTING to find a published one: before the server is ready, after each change of the rules, and every 30 s with iptables-legacy. That scan gets 2 s
+at the start, and then 25 ms of each test. If PREROUTING drops the SYNs, it covers only 6 ports a second.

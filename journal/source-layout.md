@@ -55,3 +55,22 @@ libnftables would replace about 130 lines of netlink, but it is under the GPL, a
 A refusal is a state in which the server admits no cookie, so each cause that can imitate one is a new way to reset clients. A full conntrack table looked to the
 self-test like a firewall that refuses its address, and all three tests of that table failed. They run only in emulated guests, so no run on the host had shown it.
 The self-test now has a result of its own for a full table, which keeps the held completions.
+
+## The server's source
+
+User space includes `abi/`, and never `bpf/`.
+
+| In `src/server` | Job |
+|---|---|
+| The top level | The daemon, its supervisor and service table, `check` and `detach`. |
+| `self_test` | Opens a connection to each service, and explains a failure. |
+| `syn`, `completion` | The process's part in answering SYNs, and in admitting completions. |
+| `routing` | [Drains and announcements](../docs/draining.md). |
+| `loader` | Loads and attaches the programs, and keeps the state that clients depend on. |
+| `host` | Asks Linux about devices, listeners, routes and netfilter. |
+| `bpf/syn`, `bpf/xdp` | Who answers a SYN, and the reply. |
+| `bpf/load` | Congestion, and the state that outlasts a flood. |
+| `bpf/completion` | Admission and opening. `state_machine.hpp` decides each step as a pure function. |
+| `bpf/firewall`, `bpf/observers` | Shows netfilter the handshake, and observes its verdicts. |
+| `bpf/kernel`, `bpf/packet` | Sockets, hooks and conntrack; the maps, frames and backlog. |
+| `abi` | The memory that the process and the programs share. |

@@ -115,3 +115,17 @@ A round ends after 3 lost SYNs, because each costs 10 ms, and because a rate lim
 - One guard for SYNPROXY stays. Its sessions keep their shifted numbers after the rule is removed, which is the fix that the server asks for, so they must not be dropped as out of range.
 
 Clang 19 emitted a CO-RE relocation with an invalid type for `all[0]` of an address that was reached through a relocated reference. The addresses are copied with `bpf_probe_read_kernel` instead.
+
+## How the server finds a refused setup in 0.4.0
+
+| Setup | Found | By |
+|---|---|---|
+| Bridges and ingress chains | At the first handshake, also without the process | The steering program lists the kernel's hooks on and below the interface before it opens a connection. |
+| TPROXY, SYNPROXY and zones | At the first packet that meets the rule | Netfilter programs see what has happened to each packet of a service, the self-test's included. |
+| IPsec, and a refused self-test | Within 3 s | The list of policies, and the self-test. |
+
+No ban is bypassed before that, because a cookie opens no connection unless the rules have accepted its SYN.
+
+A rule that spares the self-test, such as TPROXY for some sources, shows only when one of its clients connects, so `check --host` misses it. Without
+a flood or a filter, Linux serves that client. The refusal lasts until 1.5 s after both the next change of the ruleset and the last such packet. With
+iptables-legacy's `raw`, `mangle` or `nat` table, or br_netfilter on a lower bridge, it also ends 10 s after the last such packet.

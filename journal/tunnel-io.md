@@ -74,3 +74,13 @@ The first run of the 10^9 SYN test failed: the resident size rose from 17.9 MB t
 the buffers' pages were mapped on first use, and deep receives are rare. The filter now maps them at start. The lab's
 servers do not, because 600 of them would take 6.6 GB. The second run still grew, by 28 KiB. The heap of an idle filter
 grows by single pages too, from status requests, so the test allows 64 KiB.
+
+## Padding, order and overload in 0.4.0
+
+Each socket asks for a 32 MiB receive buffer.
+Datagrams that leave in one `UDP_SEGMENT` send are padded to one size. Passed packets between the same two IP
+addresses keep their order; other packets may overtake each other.
+
+A tunnel worker starts to shed when its queue delay stays above 2 ms, and issues no cookie while the kernel drops its datagrams
+(`queue_overflows`). That can happen at twice its capacity. After 0.5 s of it, the kernel drops datagrams that hold only SYNs, at random and before the queue.
+Sessions and replies then recover, but proven sources lose their advantage, so add workers or filters before then. [XDP](../docs/xdp.md#overload) has its own limits, and [DPDK](../docs/dpdk.md#overload) uses queues instead.

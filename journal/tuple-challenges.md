@@ -87,3 +87,21 @@ With direct return, replies that are routed by a mark and a dead default route, 
 socket's cached route, with that socket's mark, and `bpf_redirect_neigh` looks up the gateway. `bpf_fib_lookup` would need no cached route, but fails unless the host forwards.
 The cached route may be stale, so it replaces neither path. It lacks a mark that netfilter sets, so the egress program also records the interface and the mark of each marked reply, in a direct-mapped table
 of 65,536 entries. An unmarked, unbound socket uses that entry. The conntrack entry's mark would have been cheaper, but it need not be the packet's, and it names no interface.
+
+## The challenges in 0.4.0
+
+A *challenge* is one byte from before the start of the new connection's stream. A TCP that has this connection discards and acknowledges it.
+
+| Client | Proof | Delay | Chance of a sender that sees no challenge |
+|---|---|---|---|
+| Sends D-SACK blocks, as Linux does | Echoes two secret sequence numbers in a row | Two round trips, also without the process | 2^-28 for each guess |
+| Any other | Acknowledges a secret number of challenges, from 2 to 17, in each of 13 or more rounds | 1.4 s at an RTT of 30 ms, 2.8 s at 100 ms, and longer with loss or duplicates | 2^-31 for each round |
+
+A tuple allows 20 guesses or rounds per second. A request that came with the completion is served at its next retransmission. For a
+published port, the host's server and the container's each challenge the client.
+
+A client that answers no challenge is reset at the sixth transmission of its data, after 5 s at least. Any other that has not passed is reset after 60 s. That RST
+may be lost in an outage, so the challenges continue for 200 s. The old connection's peer gets no byte and no RST within its window.
+
+Challenges and RSTs take the route of an unmarked packet. If a routing rule, a multipath route or a bound listener could select another, they
+also go back to the neighbour that delivered the client's packet. Challenges also try the old socket's interface and mark. One of these paths must reach the client.

@@ -75,3 +75,25 @@ later) and was dropped.
 up to 2 s to detect the flood again, so each restart of a sole filter logged an end and a new start. A restarted node now confirms an end only
 after 10 s of uptime. A longer delay for every flood was the alternative, and would have merged pulses that are a few seconds apart.
 A reload of the inventory had the same effect, because it discarded the floods with the nodes' indexes; reporters are now kept by name.
+
+## The ejection rules in 0.4.0
+
+`watch` polls four times a second. While the route commands fail, every route in its metrics is `unknown`.
+
+| A filter in the path is ejected if | within | and restored |
+|---|---|---|
+| It is not ready, or most servers refuse its key, clock, services or cookie revision, or it would screen a server's sessions | 3 s | 2 s after the repair; after a restart of `watch`, 10 s |
+| For any service, most servers open no connection for its cookies, but do without a cookie | 3 s, or 8 s if some servers do | once most servers are ready and open them |
+| Its SYN-ACKs, or what it forwards, are lost for half of its flows or more | 3 s | on trial after 10 s, doubling to 320 s; or when it restarts |
+| The same holds for a tenth of its flows | 10 s | the same |
+| Probes to one service are lost on the way to it | 4 s, or 10 s among many services | the same |
+| It loses over 15% of the probes at random, without a flood or overload, and other filters do not | 10 s | the same |
+
+A filter that lost its route when it fell silent, as in a reboot, is restored 2 s after it passes every check again. So is one that has
+no route when `watch` starts, if `INVENTORY.routes` records that `insert` was its latest command. Take a filter out with `syntick remove` before you work on it.
+
+`watch` never withdraws a server or restores a removed filter, and does nothing while fewer than half of the servers reply. It ejects no
+filter for overload, failed servers, a fault behind the filters, its own lost route or a silent admin endpoint. Without probes, only the first
+row applies. A small loss on the way *to* one of several filters is only reported, and so is random loss that they all share.
+
+While its master copy is outdated, it logs an `error` event and ejects by the first row alone.

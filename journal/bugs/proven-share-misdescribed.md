@@ -6,7 +6,7 @@ A model tester of the filter found that a flood from proven addresses got 99.6% 
 budget. A second model, which wrote neither, confirmed that no promise is at stake. At ten times the cap it measured 9.1% of new clients' SYNs answered,
 against 17.4% without priority.
 
-At first only the sentence in docs/transports.md was changed. A later model review restored it and listed the known issue (F13), because a weaker
+At first only the sentence in docs/overload.md was changed. A later model review restored it and listed the known issue (F13), because a weaker
 promise is no fix.
 
 **Fix.** While proven and known sources send more than three SYNs for each completion, unproven ones keep half of the budget, under a cap and under CPU overload.

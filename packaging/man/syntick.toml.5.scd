@@ -6,7 +6,8 @@ syntick.toml - configuration of a syntick node, and the fleet's inventory
 
 # DESCRIPTION
 
-A TOML file. SIGHUP reloads *service*, the reply caps and the standby settings; other keys need a restart.
+A TOML file. SIGHUP reloads the services, peers, announcements, reply caps, limits, and standby and screening settings; other keys
+need a restart.
 Every flag of *syntick filter* and *syntick server* is also a key, with
 underscores or dashes. A flag overrides its key. An unknown key is an error. *syntick check* validates a file.
 *syntick-dpdk*(8) has the keys of a filter on DPDK.
