@@ -73,3 +73,9 @@ with it. So the goal of no extra cost is missed by 0.9%, which I attribute to th
 
 - A start and a rotation still make N² connections and snapshots.
 - A handoff to a live peer behind a cut link is lost until that connection's keepalives fail, because the relay still delivers the peer's feed. That took 1 s, and now N / 30 + 4 s.
+
+## The rule in 0.4.0
+
+From 8 servers on, the list is divided by address into about √N / 2 groups, and a server reads each group's feeds from one member, its
+relay. Snapshots and liveness stay direct. A feed that lags by 300 ms is polled, so a relay's failure makes none stale.
+A cut link between two live servers is noticed N / 30 s later.

@@ -98,3 +98,11 @@ feed is stale, which outlasts the detection of a silent owner, whose tuple then 
 - Probe every session, so that its client's ACK shows the route. All servers would have to probe all 4 M sessions for one server's command, and a sleeping client answers none.
 - Refuse until every session of the fleet has been heard since the first attempt. Some client is always gone without a FIN, so every removal would need `--force`, which also
   skips the count that does work.
+
+## The faults in 0.4.0
+
+| Fault | Effect |
+|---|---|
+| A query, its answer, or a forwarded or handed-off ACK is lost | The process repeats the completion six times in 2 s, and for 16 s while a feed is stale, unless the client sends more. Up to 16,384 wait, also for a restart. |
+| The arbiter does not answer for 0.5 s | The server opens the connection within 1 s of the ACK. It skips that arbiter for 10 s at a time, and `status` names it. |
+| The arbiter is silent | It is skipped until it returns or expires. |

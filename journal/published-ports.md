@@ -39,4 +39,4 @@ The container's server cannot check NAT on another machine, whose rules then see
 
 If NAT forwards only some sources, the first such client with a cookie reveals that, and is reset unless the container has a server.
 If NAT redirects that port for the others, the host's server then issues no cookie for it, and is unready until
-[the rules change](../docs/firewalls.md#how-the-server-finds-them). Give the forwarded clients a port of their own.
+[the rules change](supported-host.md#how-the-server-finds-a-refused-setup-in-040). Give the forwarded clients a port of their own.

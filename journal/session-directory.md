@@ -165,3 +165,24 @@ A mask of the services for which each peer has a listener, to choose a handoff's
 
 In one early run on a loaded machine, 2 of 8,000 sessions hung in a rolling drain, and 17 handshakes in flight in the next scenario. The firewall there
 drops what Linux would reset, so both fit handshakes that kept Linux's number during a pause of the rewriting. No capture was running, and the runs with one did not repeat it.
+
+## The rules for a segment in 0.4.0
+
+| Segment | Result |
+|---|---|
+| It fits a local connection | Delivered, without a lookup. |
+| A peer has claimed its tuple | Forwarded to that peer, even with a valid cookie. So is an ICMP "packet too big" that quotes the tuple. |
+| A bare ACK with a valid cookie | Opens a connection, which this server claims, unless the cookie's arbiter names another server. On a silent server's tuple it is not forwarded, so a client may reuse that port. |
+| Data with a valid cookie, and no ACK before it here | Dropped until the feeds show that no peer got the ACK. The connection opens about 250 ms later, and the client retransmits the data. |
+| A repeated keepalive of a client whose ACK was lost | Counts as that ACK while every feed is current, except on a published port. |
+| A valid completion at a server that is full, has no listener or admits no cookie | Handed to a ready peer, and forwarded from then on. A server without a listener on a single-port service also answers SYNs for its peers. |
+| Anything else | Dropped until every unexpired peer's feed is complete past its arrival. Its retransmission is then reset. |
+
+A claim reaches the peers within about 120 ms, so a session that moves sooner loses one segment. It stays for 210 s after its opening (three
+[slots](../docs/cookie-format.md)), even if the session has closed, so a replayed request goes to the server that remembers it. Of two claims on a
+reused tuple, the newer wins. Sessions behind a published port or REDIRECT are claimed by the host, under the tuple that the client uses.
+
+Feeds reconnect when their key is retired, and forwarding goes on, also where the process is down. The feed's first message discovers the path's MTU.
+
+The steering program looks a segment up, and marks it for the tc program `syntick_forward`, which follows it and also runs on the interfaces that lead to peers.
+Openings reach the process through a ring buffer; a listing of sockets and conntrack entries, every 1 to 20 s, finds the closed ones.
