@@ -24,6 +24,17 @@ Served, of 100 kernel clients behind a masquerading router, with `TCP_SAVE_SYN` 
 Two details of Linux matter. It discards a half-open socket whose SYN-ACK the device refuses, and tcx has no verdict for a stolen packet, so the drop is a redirect to interface 0.
 And only the socket's timer, which is unlinked while it runs, tells its SYN-ACK from the answer to a repeated SYN.
 
+## The skipped repeat was sometimes required
+
+A review found that the first repeat is the only one with `tcp_synack_retries=1` or `TCP_SYNCNT=1`. A client that lost its last ACK and waited for a greeting then hung, without a flood or a filter.
+And `TCP_DEFER_ACCEPT=1` ends with that repeat, so every silent client was accepted after 3 s instead of 1 s. Tests showed both, for both causes.
+
+The program now reads the limit as the timer does, and skips nothing below 2. A crowded queue lowers the limit only to 2. It also skips nothing once the client's ACK has arrived,
+because that client repeats no SYN. That covers a deferred accept and a full accept queue. With a limit of 1, F1 and F2 take one loss again: a hang that needs no insertion is the worse one.
+
+The skip cannot be confined to a flood, or to a server that has recently seen a filter's cookie. An insertion is unannounced, and the first cookie reaches the server one round trip after
+the client's repeated SYN, whereas the timer runs together with that SYN. The clients that the skip saves are exactly those before that evidence. So the 3 s stay.
+
 ## A slow delivery made nodes late
 
 `activate` names the slot that ends at least 2 s later. A publish command that takes 30 s for a large fleet thus left some nodes a whole slot behind in 40% of the rotations (calculated).

@@ -26,7 +26,7 @@ struct nf_hook_entries {
 };
 struct net {
   struct {
-    uint8_t sysctl_tcp_sack;
+    uint8_t sysctl_tcp_sack, sysctl_tcp_synack_retries;
   } ipv4;
   struct {
     nf_hook_entries *hooks_ipv4[5], *hooks_ipv6[5], *hooks_bridge[5];
@@ -112,6 +112,7 @@ struct inet_connection_sock {
     } qlen, young;
     uint8_t rskq_defer_accept;
   } icsk_accept_queue;
+  uint8_t icsk_syn_retries;
 };
 struct request_sock {
   uint16_t mss;
@@ -122,6 +123,7 @@ struct request_sock {
 };
 struct inet_request_sock {
   uint32_t ir_mark;
+  uint16_t acked : 1;
 };
 struct tcp_request_sock {
   uint32_t snt_isn, rcv_isn, rcv_nxt, last_oow_ack_time;

@@ -266,7 +266,7 @@ def test_unannounced_insertion(relayed_testbed, options):
         relayed_testbed.insert_filter()
 
 
-def start_disagreeing_nodes(testbed, cause, behavior):
+def start_disagreeing_nodes(testbed, cause, behavior, options=()):
     """The filter is outside the path, and gives a SYN another number than the server does."""
     filter_keyring_path = None
     if cause == "missed_activation":
@@ -274,7 +274,7 @@ def start_disagreeing_nodes(testbed, cause, behavior):
         filter_keyring_path = shutil.copy(testbed.keyring_path, testbed.keyring_path.with_name("filter.toml"))
         for step in ("activate", "retire"):
             run_syntick("keys", step, "--keyring", testbed.keyring_path, "--no-inventory")
-    testbed.start_application(behavior, options=[SAVE_SYN] * (cause == "saved_syn"))
+    testbed.start_application(behavior, options=[*options, *[SAVE_SYN] * (cause == "saved_syn")])
     testbed.start_syntick()
     testbed.start_filter(filter_keyring_path)
 
@@ -289,12 +289,14 @@ def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_test
             return 0
         if segment.is_to_server:
             return 0 if port not in sequences or has_timer_run else DROP
+        if segment.sequence in sequences.get(port, [])[:1] and time.monotonic() > second_repeat_s:
+            return DROP  # F1: the server skips only the first repeat
         sequences.setdefault(port, []).append(segment.sequence)
         return 0 if has_timer_run else DROP
 
     testbed, sequences, has_timer_run = relayed_testbed, {}, False
-    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 1)
     start_disagreeing_nodes(testbed, cause, "echo")
+    second_repeat_s = time.monotonic() + 2.9  # the timer runs no earlier than 1 s and 3 s after a SYN
     testbed.relay.rule = record_segment
     clients = {testbed.create_client(service, timeout_s=0): service for service in SERVICES * 2}
     for client, service in clients.items():
@@ -313,14 +315,40 @@ def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_test
 
 @pytest.mark.slow
 @pytest.mark.parametrize("cause", ["saved_syn", "missed_activation"])
+@pytest.mark.parametrize("host_limit, listener_limit", [(5, None), (2, None), (1, None), (5, 1)])
 @pytest.mark.parametrize("mode", ["auto"])
-def test_client_that_loses_its_last_ack_is_greeted_although_nodes_may_disagree(relayed_testbed, cause):
+def test_client_that_loses_its_last_ack_is_greeted_although_nodes_may_disagree(
+        relayed_testbed, cause, host_limit, listener_limit):
+    """With a retry limit of 1, the first repeat of the SYN-ACK is the only one."""
     testbed = relayed_testbed
-    start_disagreeing_nodes(testbed, cause, "greeting")
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", host_limit)
+    options = [(socket.IPPROTO_TCP, socket.TCP_SYNCNT, listener_limit)] if listener_limit else []
+    start_disagreeing_nodes(testbed, cause, "greeting", options)
     testbed.relay.rule = rule = drop_first_match(lambda segment: segment.is_to_server and segment.is_bare_ack)
     for client in [testbed.connect(service) for service in SERVICES]:
         assert receive_exactly(client, len(GREETING)) == GREETING
     assert len(rule.dropped_ports) == len(SERVICES)
+
+
+@pytest.mark.parametrize("cause", ["saved_syn", "missed_activation"])
+@pytest.mark.parametrize("mode", ["auto"])
+def test_deferred_accept_ends_with_the_first_repeat_although_nodes_may_disagree(relayed_testbed, cause):
+    def count_syn_ack(segment):
+        syn_ack_counts[segment.client_port] += segment.is_syn and not segment.is_to_server
+        return 0
+
+    def is_greeted_without_skip(service):
+        initial_count = get_network_statistics(testbed.server)["TcpExtTCPSynRetrans"]
+        client = testbed.connect(service)
+        assert receive_exactly(client, len(GREETING)) == GREETING
+        repeat_count = get_network_statistics(testbed.server)["TcpExtTCPSynRetrans"] - initial_count
+        return syn_ack_counts[client.getsockname()[1]] == 1 + repeat_count
+
+    testbed, syn_ack_counts = relayed_testbed, collections.Counter()
+    start_disagreeing_nodes(testbed, cause, "greeting", [(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)])
+    testbed.relay.rule = count_syn_ack
+    for service in SERVICES:  # an ACK that the relay delays for 1 s counts as lost, so another client follows
+        wait_until(lambda: is_greeted_without_skip(service), "a greeting without a skipped SYN-ACK")
 
 
 @pytest.mark.slow

@@ -135,6 +135,13 @@ SYNTICK_INLINE uint32_t get_deferred_timeout_count(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(listener->inet_conn.icsk_accept_queue.rskq_defer_accept);
 }
 
+// How often Linux repeats a SYN-ACK: TCP_SYNCNT, else the sysctl. A crowded queue lowers it, but not below 2.
+SYNTICK_INLINE uint32_t get_syn_ack_retry_limit(const tcp_sock* listener) {
+  const uint32_t listener_limit = SYNTICK_READ_KERNEL(listener->inet_conn.icsk_syn_retries);
+  const net* network = SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_net.net);
+  return listener_limit != 0 ? listener_limit : SYNTICK_READ_KERNEL(network->ipv4.sysctl_tcp_synack_retries);
+}
+
 struct Tuple {
   TupleState state;
   uint32_t reset_sequence;  // of an RST that removes this socket, unless it has received data since
