@@ -118,6 +118,28 @@ A later attempt gave the control the same path: stock Linux with `tcp_syncookies
 
 So the link loses as much for stock Linux, and the difference is the timer. Linux drops the SYNs of a full queue, and a Linux client repeats those every second at first. The resets did not recur.
 
+### The cause, by counters
+
+Each namespace's link and TCP counters were then read every 20 ms. One run for each row, of about 42,000 requests, on four cores of a machine with a load average of 150:
+
+| Server | Clients and link | Frames lost on the filter's link after the stall | Served after over 6 s | Timeouts |
+|---|---|---|---|---|
+| syntick, with the filter answering | As in the lab | 3,140 | 6,862 | 1,298 |
+| The same | The clients' host paces at 100 Mbit/s | 1,097 | 7,857 | 341 |
+| The same, two runs | That, and the router queues 10,000 frames | 82; 0 | 8,410; 7,816 | 0; 0 |
+| Stock Linux | As in the lab | 13,788 | 839 | 0 |
+| Stock Linux | The clients have `tcp_syn_linear_timeouts=0`, and so repeat a SYN after 1, 3 and 7 s | 4,399 | 6,004 | 2,915 |
+
+- **Where:** only the veth between the router and the filter lost frames, mostly towards the filter. Its ring holds 256. No other link and no CPU backlog dropped any.
+- **Why in bursts:** at 250 Hz, Linux's timer wheel rounds a timeout of 2 to 16 s to a multiple of 256 ms. One host therefore sends 256 ms of its clients' retransmissions at once. The counters showed
+  up to 1,600 at 7.42, 7.67, 7.92 and 8.19 s after the stall began. Separate client hosts would not share those times.
+- **Who:** every failed client had started 0.5 to 2 s into the stall. By the backoff, its retransmission after about 3.4 s still met the full queue or was lost, the one after 6.8 s was lost, and the next would come after 13 s.
+- **Why not on stock Linux:** the SYN's linear timeouts give a client a chance every second. With exponential ones, stock Linux fails as often, in the same interval.
+
+So the loss is the lab's, but the wait is the server's: it holds a completion without its payload, and a fifth of the requests need that last retransmission even on a link without loss.
+The fix is to hold the payload, and deliver it when the queue has room. It was not built. It needs payloads in the upcall queue, whose room is reserved for first completions, and storage with a limit of its own.
+The ACK would also echo a timestamp that is seconds old, and so inflate the client's RTO.
+
 ## Greeting clients that hung in an ACK flood
 
 A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs/s while a veth dropped frames. To see whether the server had lost them,
