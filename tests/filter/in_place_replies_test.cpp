@@ -25,7 +25,8 @@ class InPlaceRepliesTest : public testing::TestWithParam<InstructionSet> {
     for (int count = 0; count < 2; ++count) process_segments();
   }
 
-  // Checks each reply against the scalar code's, and that every other packet is unchanged.
+  // Checks each reply against the scalar code's, and that every other packet is unchanged. A blocked SYN is
+  // dropped unread, so it may have been overwritten.
   void process_segments() {
     constexpr uint8_t kSegmentData[8] = {};
     std::vector<std::array<uint8_t, kPacketReadSize>> bytes(segments_.size());
@@ -43,6 +44,7 @@ class InPlaceRepliesTest : public testing::TestWithParam<InstructionSet> {
     in_place_count_ = 0;
     for (uint32_t index = 0; index < packets.size(); ++index) {
       ++counts_[result.outcomes[index]];
+      if (result.outcomes[index] == Outcome::kBlockedSource) continue;
       const bool is_answered = result.outcomes[index] == Outcome::kSynAnswered;
       const bool is_in_place = is_answered && (result.reply_sizes[index] & kInPlaceFlag) != 0;
       in_place_count_ += is_in_place ? 1 : 0;
@@ -90,11 +92,17 @@ TEST_P(InPlaceRepliesTest, KeepsTheSynsBeyondACap) {
   EXPECT_GT(counts_[Outcome::kShed], segments_.size() / 2);
 }
 
-TEST_P(InPlaceRepliesTest, KeepsTheSynsOfBlockedSources) {
+TEST_P(InPlaceRepliesTest, RefusesABlockedSourceAndKeepsItsSegmentsAndProbes) {
   const Prefix prefix{segments_[5].flow.source, 128};
+  segments_[6].flow.source = segments_[7].flow.source = prefix.address;
+  segments_[6].flags = kAck;
+  segments_[7] = make_probe(segments_[7].flow, kSyn, ProbeKind::kServerPath, 1);
   limits_.store_value({.blocked_sources = std::make_shared<const PrefixSet>(std::span(&prefix, 1))});
   process_segments();
   EXPECT_EQ(counts_[Outcome::kBlockedSource], 1);
+  EXPECT_EQ(counts_[Outcome::kSegment], 1);
+  EXPECT_EQ(counts_[Outcome::kStandby], 1);
+  EXPECT_EQ(counts_[Outcome::kSynAnswered], segments_.size() - 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(InstructionSets, InPlaceRepliesTest,
