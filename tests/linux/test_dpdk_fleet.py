@@ -136,3 +136,25 @@ def test_watch_inserts_for_an_ack_flood_and_its_probes_evade_screening_and_limit
             wait_until(count_reported_drops, "screened segments in the report")
             assert "screened segments" in tier.run_text("floods")
             assert watch.get_events("ejected", "removed") == []
+
+
+def test_probes_and_sessions_pass_a_filter_that_screens(tmp_path, tmp_path_factory):
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), has_peers=True)
+        node = tier.fleet.filter
+        command = replace_xdp_filter(tier)
+        wait_until(lambda: tier.router.count_bgp_sessions() == len(tier.fleet.servers),
+                   "the old session's end")
+        node.daemon = node.start_process(
+            "syntick-dpdk", *command, "--peer", tier.network.servers[0].addresses[0], "--screening-rate=1",
+            "--directory-size-mib=2", "--standby-rate=10000", "--standby-hold-s=3600")
+        node.wait_until_ready()
+        tier.router.wait_for_sessions(len(tier.fleet.nodes))
+        wait_until(lambda: node.fetch_status()["screening"]["state"] == "ready", "the feeds")
+        sessions = Sessions(tier.network.workstation.namespace, len(tier.fleet.servers))
+        with tier.run_flood("ack", 1000):
+            assert tier.run_json("insert")["verified"]
+            wait_until(lambda: node.fetch_status()["counters"]["packets"]["screened"] > 1000, "screening")
+        tier.run_text("status")
+        summary = sessions.finish_sessions()
+        assert summary.errors == [] and summary.transferred_bytes > 0 and summary.handshake_count > 0
