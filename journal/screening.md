@@ -45,7 +45,7 @@ These runs last 4 and 15 simulated seconds. Drop-once's history was nearly empty
 | Two servers claim a tuple, and the winner closes | A server's table keeps one claim, which would remove the live session. A filter's keeps up to four owners. |
 | A server reboots, and its clients need resets | An entry stays for 180 s after its *end*. My first plan left resets to the budget, in which a session has a chance of 1 in 256 for each retransmission. |
 | The filter's list lacks a server | Feeds carry their server's list, and the filter reads all of them. Comparing a digest of the lists would have been as safe, but ends screening during every change of the fleet. |
-| Only the filter is cut off from a server | The filter expires nobody by itself. It needs every current feed to call that server expired. |
+| Only the filter is cut off from a server | The filter [expires nobody](#an-expired-server). |
 | A cold directory makes all sessions look like a flood | Unknown segments count only once it has every snapshot. |
 
 So no session depends on the budget. It began as 1 in 256. But a forged ACK that repeats costs its server a search of 0.45 ms, and 3,000 a second took 1.3 cores on 8 servers. It now
@@ -65,6 +65,42 @@ priority and starved, and the filter screened 0.08%: the flood kept the feeds la
 
 Active flows now move to the front of the recent handshakes, which otherwise lose a quarter of their entries in 10 s at 40,000 connections/s (calculated). **Not solved:** a daemon that stays down, or a
 filter that starts while a server cannot send its snapshot, passes the whole flood.
+
+## An expired server
+
+At first a filter stopped needing a feed once every current server had expired its server, so that a dead one would not end screening. That was wrong. A server that has lost only its link
+to the other nodes keeps its route. A filter that started then said `ready` and screened, without any of that server's sessions. I found no way to tell the two cases apart:
+
+| Option | Verdict |
+|---|---|
+| Its last checkpoint says that it has no route | A drained server takes its route back when it hears no peer and has sessions. A server that dies in the path has sent no such checkpoint. |
+| Every completion is claimed by a current feed, so none goes to that server | It takes about 20 completions for each server to be sure, and any lost one starts the count again. It is wrong behind a router that keeps old flows on a server and sends it no new ones. |
+| Ask the router, or `watch` | Sound, but a filter has no view of the routes, and `watch` no authenticated way to tell it. This is the next step. |
+| Drop-once meanwhile | A retransmission may be 120 s later, and a keepalive 75 s. At 40 M/s that is 4.8 billion tuples, so 128 MiB has a fifth of a bit for each (calculated). A history that forgets sooner ends idle sessions, and one that saturates passes the flood anyway. |
+| **Need every listed server** | Chosen. The feeds' flag and the vote are gone. The price is that a dead server ends screening until it is removed from the lists, which `problems` says. |
+
+## Keepalives after a lost completion
+
+A client that waits for a greeting repeats no ACK. Its keepalives have the cookie, but the SYN's own sequence number, so they need another hash for each key. All 21 such clients hung behind a filter that screened.
+A server needs two keepalives, and Linux sends nine. Once the filter has found one it admits the flow, so it must find one of eight.
+
+| Option | Forged ACKs over memif, M/s | Against SYNs | Clients that hang (calculated) |
+|---|---|---|---|
+| No check | 9.9 (8.4 to 12.8) | 0.81 | All |
+| Check one batch in eight | not built | | (7/8)^8, or 34%; 77% with three keepalives |
+| Check one of the three keys | not built | | (2/3)^8, or 4%; 44% with three keepalives |
+| Check every unknown segment | 8.7 (7.0 to 10.6) | 0.71 | None |
+| **The same, unless a second full batch waits** | 10.5 (8.6 to 12.6) | 0.85 | None up to about 80% of the capacity, and all beyond the capacity |
+
+These are medians of 15 alternating trials of 0.2 s, with one worker and 12 M sessions on a busy Xeon guest, so the first and last rows do not differ. The check uses time in which the worker would poll an empty ring, and a backlog ends it before
+the ring overflows. A backlog of SYNs does not, because segments go first. A tunnel filter always checks.
+
+The filter does not rewrite the keepalive, so the server still needs its repeat and a forger gains no guess there. A found keepalive admits 30 nearby segments, as a SYN does, which covers the 120 ms until the claim.
+
+## Handshakes that no feed announces
+
+The egress program sees no half-open socket on the SYN-ACK of Linux's own cookie, nor on one from a container. Announcing every SYN-ACK without a socket would put a flood's forged SYNs into the feeds, and the bounded queue would
+lose the real ones just then. So those two cases remain open, with an expected failure each.
 
 ## A flood that guesses its cookie
 

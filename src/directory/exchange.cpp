@@ -102,9 +102,8 @@ void Exchange::publish_changes(bool is_accepting, bool has_route, int64_t now_ms
   const uint64_t lost_count = std::atomic_ref(state_.lost_opening_count).load();
   if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
   if (!has_gap()) {
-    std::vector<ListedPeer> peers;
-    for (const auto& [owner, peer] : subscriber_.get_peers())
-      peers.push_back({peer.endpoint, peer.state == PeerState::kExpired});
+    std::vector<Endpoint> peers;
+    for (const auto& [owner, peer] : subscriber_.get_peers()) peers.push_back(peer.endpoint);
     publisher_.set_peer_list(std::move(peers));
     publisher_.add_handshakes(std::exchange(handshakes_, {}));
     const std::vector<Claim> changes = sessions_.take_changes();

@@ -138,20 +138,21 @@ Checkpoint parse_checkpoint(BodyReader reader) {
   return checkpoint;
 }
 
+bool take_ipv6_flag(BodyReader& reader) {
+  return (reader.take_bounded(1, "flags", kIpv6Claim) & kIpv6Claim) != 0;
+}
+
 FilterMessage parse_peer_list(BodyReader reader) {
-  std::vector<ListedPeer> peers;
-  while (!reader.is_done()) {
-    const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
-    peers.push_back(
-        {{reader.take_address((flags & kIpv6Claim) != 0), reader.take_word()}, (flags & kClosedClaim) != 0});
-  }
+  std::vector<Endpoint> peers;
+  while (!reader.is_done())
+    peers.push_back({reader.take_address(take_ipv6_flag(reader)), reader.take_word()});
   return peers;
 }
 
 FilterMessage parse_handshakes(BodyReader reader) {
   std::vector<LinuxHandshake> handshakes;
   while (!reader.is_done()) {
-    const bool is_ipv6 = (reader.take_bounded(1, "flags", kIpv6Claim) & kIpv6Claim) != 0;
+    const bool is_ipv6 = take_ipv6_flag(reader);
     handshakes.push_back({reader.take_flow(is_ipv6), static_cast<uint32_t>(reader.take_integer(4))});
   }
   return handshakes;
@@ -204,10 +205,10 @@ void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
   });
 }
 
-void append_peer_list(Bytes& output, std::span<const ListedPeer> peers) {
+void append_peer_list(Bytes& output, std::span<const Endpoint> peers) {
   append_message(output, kPeerListType, [&](size_t) {
-    for (const auto& [endpoint, is_expired] : peers) {
-      output.push_back((is_expired ? kClosedClaim : 0) | (endpoint.address.is_ipv4() ? 0 : kIpv6Claim));
+    for (const Endpoint& endpoint : peers) {
+      output.push_back(endpoint.address.is_ipv4() ? 0 : kIpv6Claim);
       append_address(output, endpoint.address, endpoint.address.is_ipv4() ? 4 : 16);
       append_integer(output, endpoint.port, 2);
     }

@@ -44,16 +44,8 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
-// A server in the publisher's list of peers.
-struct ListedPeer {
-  Endpoint endpoint;
-  bool is_expired;
-
-  bool operator==(const ListedPeer&) const = default;
-};
-
-// Only filters use these.
-using FilterMessage = std::variant<std::vector<ListedPeer>, std::vector<LinuxHandshake>>;
+// Only filters use these: the publisher's list of peers, and its handshakes with Linux's own number.
+using FilterMessage = std::variant<std::vector<Endpoint>, std::vector<LinuxHandshake>>;
 
 // Numbers the claims and checkpoint messages that follow, so that a reader applies each once and in order,
 // whether it comes from its publisher or from a relay. A snapshot precedes the first position.
@@ -92,7 +84,7 @@ void append_hello(Bytes& output, const Hello& hello);
 uint32_t append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms);
 void append_checkpoint(Bytes& output, const Checkpoint& checkpoint);
 // One message, which replaces the previous list.
-void append_peer_list(Bytes& output, std::span<const ListedPeer> peers);
+void append_peer_list(Bytes& output, std::span<const Endpoint> peers);
 void append_handshakes(Bytes& output, std::span<const LinuxHandshake> handshakes);
 void append_position(Bytes& output, const Position& position);
 

@@ -40,7 +40,7 @@ void FeedPublisher::set_identity(ServerId server_id, const SipKey& tunnel_key) {
   std::erase_if(subscribers_, [&](const auto& item) { return !handshake_ids_.contains(item.first); });
 }
 
-void FeedPublisher::set_peer_list(std::vector<ListedPeer> peers) {
+void FeedPublisher::set_peer_list(std::vector<Endpoint> peers) {
   if (peers == peer_list_) return;
   peer_list_ = std::move(peers);
   append_peer_list(filter_messages_, peer_list_);

@@ -21,7 +21,7 @@ class FeedPublisher {
   // Subscribers learn a change by reconnecting.
   void set_identity(ServerId server_id, const SipKey& tunnel_key);
   // Both go out with the next changes.
-  void set_peer_list(std::vector<ListedPeer> peers);
+  void set_peer_list(std::vector<Endpoint> peers);
   void add_handshakes(std::span<const LinuxHandshake> handshakes) {
     append_handshakes(filter_messages_, handshakes);
   }
@@ -80,7 +80,7 @@ class FeedPublisher {
   std::map<uint64_t, int64_t> handshake_ids_;  // with the start time; the oldest has the lowest id
   uint64_t last_id_ = 0;
   std::vector<Chunk> history_;  // a recent snapshot and the changes since, for subscribers that come together
-  std::vector<ListedPeer> peer_list_;
+  std::vector<Endpoint> peer_list_;
   Bytes filter_messages_;
   std::deque<Batch> batches_;  // the latest, for feeds that resume
   const uint64_t feed_id_;

@@ -7,6 +7,21 @@ namespace syntick {
 using directory::Owner;
 using directory::PeerState;
 
+namespace {
+
+std::string describe_fault(const directory::Peer& peer) {
+  if (peer.has_refused)
+    return "it refuses connections; start `syntick server` there with `peer` set, or remove it from every "
+           "list";
+  std::string cause = peer.error.empty() ? "no message arrives" : peer.error;
+  if (peer.state == PeerState::kStale) return cause;
+  return cause +
+         "; repair its link, or if it is down or has no route, remove it from `peer` on every server and "
+         "filter";
+}
+
+}  // namespace
+
 FeedReader::FeedReader(ScreeningState& state, ScreeningTables& tables)
     : state_(state), tables_(tables), table_(tables.sessions, tables.hash_key) {
   table_.keep_all_owners(
@@ -30,10 +45,9 @@ void FeedReader::update_state(std::span<const Endpoint> configured, std::span<co
   }
   subscriber_.maintain_peers(now_ms);
   update_servers(now_ms);
-  const bool has_all_servers = !configured.empty() && servers_.endpoints.size() <= directory::kMaxPeerCount;
+  const bool has_all_servers = !configured.empty() && servers_.size() <= directory::kMaxPeerCount;
   int64_t complete_until_ms = has_all_servers ? now_ms : ScreeningState::kNever;
   for (const auto& [owner, peer] : subscriber_.get_peers()) {
-    if (is_expired(peer)) continue;
     complete_until_ms = std::min(
         complete_until_ms, peer.complete_until_ms != 0 ? peer.complete_until_ms : ScreeningState::kNever);
   }
@@ -47,27 +61,22 @@ void FeedReader::update_state(std::span<const Endpoint> configured, std::span<co
 FeedReport FeedReader::make_report() const {
   FeedReport report;
   report.capacity = table_.get_capacity();
-  report.server_count = servers_.endpoints.size();
+  report.server_count = servers_.size();
   if (report.server_count > directory::kMaxPeerCount)
     report.problems.push_back(
         fmt::format("the servers' lists name more than {} peers", directory::kMaxPeerCount));
-  for (const Endpoint& endpoint : std::span(servers_.endpoints).subspan(configured_.size()))
+  for (const Endpoint& endpoint : std::span(servers_).subspan(configured_.size()))
     report.unlisted_servers.push_back(format_endpoint(endpoint));
   for (const auto& [owner, peer] : subscriber_.get_peers()) {
     report.entry_count += table_.get_entry_count(owner);
-    if (peer.state == PeerState::kCurrent || is_expired(peer)) continue;
-    report.problems.push_back(fmt::format(
-        "screening needs the feed of server {}: {}", format_endpoint(peer.endpoint),
-        peer.has_refused
-            ? "it refuses connections; start `syntick server` there with `peer` set, or remove it from "
-              "every list"
-        : peer.error.empty() ? "no message arrives"
-                             : peer.error));
+    if (peer.state == PeerState::kCurrent) continue;
+    report.problems.push_back(fmt::format("screening needs the feed of server {}: {}",
+                                          format_endpoint(peer.endpoint), describe_fault(peer)));
   }
   return report;
 }
 
-void FeedReader::handle_message(Owner owner, std::vector<directory::ListedPeer>& peers) {
+void FeedReader::handle_message(Owner owner, std::vector<Endpoint>& peers) {
   peer_lists_[owner] = std::move(peers);
   has_new_list_ = true;
 }
@@ -89,21 +98,15 @@ void FeedReader::update_servers(int64_t now_ms) {
   }
   if (!std::exchange(has_new_list_, false) && states == peer_states_) return;
   peer_states_ = std::move(states);
-  const std::vector<Endpoint> old_endpoints =
-      std::exchange(servers_, select_servers(configured_, known)).endpoints;
-  if (old_endpoints == servers_.endpoints) return;
-  subscriber_.set_peers(std::span(servers_.endpoints)
-                            .first(std::min<size_t>(servers_.endpoints.size(), directory::kMaxPeerCount)),
-                        now_ms);
+  const std::vector<Endpoint> old_endpoints = std::exchange(servers_, select_servers(configured_, known));
+  if (old_endpoints == servers_) return;
+  subscriber_.set_peers(
+      std::span(servers_).first(std::min<size_t>(servers_.size(), directory::kMaxPeerCount)), now_ms);
   // A new server may have got a removed one's index.
   const auto& peers = subscriber_.get_peers();
   std::erase_if(peer_lists_,
                 [&](const auto& item) { return !peers.contains(item.first) || !peers.at(item.first).hello; });
   has_new_list_ = true;
-}
-
-bool FeedReader::is_expired(const directory::Peer& peer) const {
-  return std::ranges::count(servers_.expired_endpoints, peer.endpoint) != 0;
 }
 
 }  // namespace syntick

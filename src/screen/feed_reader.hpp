@@ -33,10 +33,9 @@ class FeedReader {
   FeedReport make_report() const;
 
  private:
-  void handle_message(directory::Owner owner, std::vector<directory::ListedPeer>& peers);
+  void handle_message(directory::Owner owner, std::vector<Endpoint>& peers);
   void handle_message(directory::Owner owner, const std::vector<directory::LinuxHandshake>& handshakes);
   void update_servers(int64_t now_ms);
-  bool is_expired(const directory::Peer& peer) const;
 
   ScreeningState& state_;
   ScreeningTables& tables_;
@@ -45,10 +44,10 @@ class FeedReader {
   directory::FeedSubscriber subscriber_{tls_, table_};
   std::vector<BaseKey> keys_;
   std::vector<Endpoint> configured_;
-  std::map<directory::Owner, std::vector<directory::ListedPeer>> peer_lists_;
+  std::map<directory::Owner, std::vector<Endpoint>> peer_lists_;
   std::vector<directory::PeerState> peer_states_;  // from which `servers_` was selected
   bool has_new_list_ = false;
-  ServerSet servers_;
+  std::vector<Endpoint> servers_;
   size_t next_page_index_ = 0;
 };
 

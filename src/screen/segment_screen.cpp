@@ -31,6 +31,10 @@ struct SegmentList {
     return join_words(fingerprints[0][position], fingerprints[1][position]);
   }
 
+  bool uses_lanes(InstructionSet instruction_set) const {
+    return count >= kMinLaneSegmentCount && instruction_set != InstructionSet::kScalar;
+  }
+
   // Calls visit(word index, the mask of its valid bits).
   void visit_words(const auto& visit) const {
     for (uint32_t first = 0; first < count; first += 64) visit(first / 64, get_chunk_mask(first, count));
@@ -166,7 +170,7 @@ struct SegmentScreen::Batch {
       list.visit_words([&](uint32_t word, uint64_t /*mask*/) {
         list.session_bits[word] = list.handshake_bits[word] = list.cookie_bits[word] = 0;
       });
-      if (list.count < kMinLaneSegmentCount || instruction_set == InstructionSet::kScalar) {
+      if (!list.uses_lanes(instruction_set)) {
         look_up_one_by_one(list);
       } else if (instruction_set == InstructionSet::kAvx2) {
         look_up_on_lanes(list, index == kIpv4List ? look_up_with_avx2<true> : look_up_with_avx2<false>);
@@ -237,6 +241,39 @@ struct SegmentScreen::Batch {
     });
   }
 
+  // A client that waits for a greeting, and whose completion was lost, sends only keepalives. They carry the
+  // cookie, one sequence number before the completion. A forger may guess one too, so it admits no more than
+  // a SYN does, and is not counted as a completion. Returns the number of unknown segments that it admits.
+  uint32_t admit_keepalives(ListIndex index, InstructionSet instruction_set) {
+    SegmentList& list = lists[index];
+    uint64_t candidates[SegmentList::kWordCount];
+    list.visit_words(
+        [&](uint32_t word, uint64_t mask) { candidates[word] = list.get_unknown_bits(word) & mask; });
+    if (list.uses_lanes(instruction_set)) {
+      const auto match_keepalives =
+          instruction_set == InstructionSet::kAvx2
+              ? (index == kIpv4List ? match_keepalives_with_avx2<true> : match_keepalives_with_avx2<false>)
+              : (index == kIpv4List ? match_keepalives_with_avx512<true>
+                                    : match_keepalives_with_avx512<false>);
+      match_keepalives(keys, list.packets, list.count, candidates);
+    }
+    uint32_t count = 0;
+    list.visit_words([&](uint32_t word, uint64_t /*mask*/) {
+      visit_bits(candidates[word], 64 * word, [&](uint32_t position) {
+        Segment segment = parse_headers(get_packet(list, position));
+        const uint32_t sequence = segment.sequence++;
+        Handshake handshake{};
+        if (!segment.is_completion_candidate() || segment.payload_size > 1 ||
+            !validate_completion(keys, segment, handshake))
+          return;
+        tables.get_handshakes().record_syn(list.get_fingerprint(position), sequence, now_ns);
+        list.handshake_bits[word] |= uint64_t{1} << position % 64;
+        ++count;
+      });
+    });
+    return count;
+  }
+
   // `get_bits` takes a list and the index of a word.
   uint32_t count_segments(const auto& get_bits) const {
     uint32_t count = 0;
@@ -305,6 +342,10 @@ bool SegmentScreen::screen_batch(std::span<const PacketView> packets, const Live
   } else if (unknown_count == 0 || state_->flood.should_pass_syns(unknown_count, now_ns)) {
     count_passed(PassReason::kNoFlood, unknown_count);
   } else {
+    if (!is_backlogged_) {
+      for (const ListIndex index : {kIpv4List, kIpv6List})
+        count_passed(PassReason::kHandshake, batch.admit_keepalives(index, instruction_set_));
+    }
     limit_unknown_segments(batch, standby);
   }
   completions.invalid = batch.count_passed_acks() - completions.valid;

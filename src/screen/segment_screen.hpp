@@ -28,6 +28,10 @@ class SegmentScreen {
   // See Responder::set_prefetch_queue().
   void set_prefetch_queue(PrefetchQueue* queue) { prefetch_queue_ = queue; }
 
+  // Finding keepalives takes one more hash for each key. A worker omits that while its queue of segments is
+  // backlogged, so that it costs only idle time (journal/screening.md).
+  void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
+
   // Turns the batch's forged kSegment packets into kScreened ones, and remembers the SYNs that pass. While it
   // screens, it keeps `standby` answering. Returns false, having done nothing, without `peer`. Otherwise it
   // sets `completions` as Responder::count_completions() would.
@@ -50,6 +54,7 @@ class SegmentScreen {
   InstructionSet instruction_set_;
   ScreeningState* state_ = nullptr;
   PrefetchQueue* prefetch_queue_ = nullptr;
+  bool is_backlogged_ = false;
   uint32_t budget_position_ = 0;  // among the next unknown segments, of the one that passes
   Counter passed_counts_[kPassReasonCount];
 };

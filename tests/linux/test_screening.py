@@ -12,7 +12,8 @@ from harness.inventory import write_inventory
 from support.daemons import Daemon
 from support.kernel_host import (GREETING, SERVICE_PORT, SERVICES, Application, close_listener, open_listener,
                                  receive_exactly)
-from support.peer_fleet import CLIENT_ADDRESSES, check_sessions
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.peer_fleet import CLIENT_ADDRESSES, KEEPALIVES, check_sessions
 from support.routed_host import load_ruleset
 from support.screened_fleet import FILTER_ADDRESSES, FORGED_COUNT, ScreenedFleet
 from support.tunnel import TunnelClient, make_ip_header
@@ -167,6 +168,50 @@ def test_small_segments_lost_acks_and_reused_tuples_get_in(fleet):
     assert sum(server.count_decisions("replaced_abandoned") for server in fleet.servers) >= 2
 
 
+def test_keepalives_replace_a_lost_completion(fleet):
+    replace_application(fleet, "greeting")
+    start_screening_fleet(fleet)
+    with drop_packets(fleet, *CLIENT_ACKS):
+        sessions = [fleet.connect(service) for service in SERVICES * 2]
+    with expect_no_unknown_segment(fleet):
+        for session in sessions:
+            for option in KEEPALIVES:
+                session.setsockopt(*option)
+        check_greetings(sessions)
+        check_sessions(sessions)
+
+
+@parametrize_trigger("is_bypassed", BrokenPromiseError, "F18: no feed announces the handshake")
+@pytest.mark.parametrize("cause", ["linux_cookie", "published_port"])
+def test_unannounced_handshakes_complete(create_fleet, cause, is_bypassed):
+    fleet = create_fleet(1)
+    server = fleet.servers[0]
+    if cause == "linux_cookie":
+        server.namespace.set_sysctl("net.ipv4.tcp_syncookies", 2)
+        replace_application(fleet, "echo", options=[(socket.IPPROTO_TCP, TCP_SAVE_SYN, 1)])
+    else:
+        server.publish_port()
+    fleet.start_daemons()
+    fleet.start_filter(standby_rate=1000)
+    fleet.wait_for_state("ready")
+    if not is_bypassed:
+        fleet.insert_filter()
+    with drop_packets(fleet, *CLIENT_ACKS):
+        sessions = [fleet.connect(service) for service in SERVICES]
+        if is_bypassed:
+            fleet.insert_filter()
+        fleet.start_screening()
+    count = fleet.count_unknown_segments()
+    for session in sessions:
+        session.sendall(b"a")
+    # An announcement may arrive after a first drop.
+    wait_until(lambda: len(select.select(sessions, [], [], 0)[0]) == len(sessions)
+               or fleet.count_unknown_segments() >= count + 2 * len(sessions), "replies or drops",
+               timeout_s=120)
+    check_promise(len(select.select(sessions, [], [], 0)[0]) == len(sessions), "a completion was screened")
+    assert [session.recv(1) for session in sessions] == [b"a"] * len(sessions)
+
+
 def test_data_that_overtakes_its_completion_is_served(fleet):
     def count_early_segments():
         passed_count = fleet.get_filter_status()["counters"]["screening"]["incomplete"]
@@ -275,20 +320,33 @@ def test_a_paused_filter_screens_again_with_the_sessions_that_bypassed_it(fleet)
         check_sessions(sessions)
 
 
-def test_only_the_servers_expire_a_server(create_fleet):
+def test_an_expired_server_keeps_its_sessions_and_is_needed_until_no_list_has_it(create_fleet):
+    """It has lost only its link to the other nodes, so the router still sends it its clients."""
     fleet = create_fleet(3)
+    *others, server = fleet.servers
     fleet.options["owner_timeout_s"] = 1
-    start_screening_fleet(fleet)
-    server = fleet.servers[2]
-    server.set_isolation(True)
-    wait_until(lambda: "expired" in [peer.get_peer(server)["state"] for peer in fleet.servers[:2]],
-               "an expiry", timeout_s=60)
-    wait_until(lambda: fleet.get_screening()["problems"] == [], "the expiry at the filter")
-    fleet.start_screening()
-    with drop_packets(fleet, f"ip saddr {server.addresses[0]} ip daddr {FILTER_ADDRESSES[0]}"):
-        server.set_isolation(False)
-        wait_for_problem(fleet, server)
-    fleet.start_screening()
+    fleet.set_next_hops(server)
+    fleet.start_daemons()
+    sessions = fleet.open_sessions(4)
+    with drop_packets(fleet, f"ip saddr {server.addresses[0]}", f"ip daddr {server.addresses[0]}"):
+        wait_until(lambda: all(peer.get_peer(server)["state"] == "expired" for peer in others), "an expiry",
+                   timeout_s=60)
+        fleet.start_filter()
+        fleet.insert_filter()
+        wait_until(lambda: fleet.get_screening()["server_count"] == 3
+                   and len(fleet.get_screening()["problems"]) <= 1, "the other feeds")
+        assert fleet.send_forged_segments() == FORGED_COUNT
+        with expect_no_unknown_segment(fleet):
+            check_sessions(sessions)
+        screening = fleet.get_screening()
+        assert screening["state"] == "incomplete"
+        assert server.addresses[0] in screening["problems"][0]
+        assert "remove it from `peer`" in screening["problems"][0]
+        remaining_peers = [peer.addresses[0] for peer in others]
+        for peer in others:
+            assert peer.reload_options(peer=remaining_peers) == ""
+        fleet.reload_filter(peer=remaining_peers)
+        fleet.start_screening()
 
 
 def test_a_server_that_the_filters_list_lacks_keeps_its_sessions_through_reloads(fleet):

@@ -21,8 +21,8 @@ from harness.subnets import configure_subnet, get_subnet_addresses
 from support.foreign_programs import TCX_PASS, attach_tcx_program, attach_xdp_program, list_tcx_programs
 from support.kernel_host import (GREETING, INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
-from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
-                                PeerServer, check_sessions)
+from support.peer_fleet import (CLIENT_ADDRESSES, KEEPALIVES, PEER_PORT, SERVICE_ADDRESSES,
+                                STATEFUL_FIREWALL, PeerFleet, PeerServer, check_sessions)
 from support.processes import SYNTICK, run_syntick
 from support.routed_host import load_ruleset
 from support.waiting import TIMEOUT_S, wait_until
@@ -32,8 +32,6 @@ pytestmark = pytest.mark.root
 ONLY_ACKS = "tcp flags & (syn | rst) == 0"
 REPEATED_REQUESTS = "tcp flags & psh == psh numgen inc mod 1000000 > 0"
 FAMILIES = pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
-KEEPALIVES = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
-              (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 60)]
 
 
 @pytest.fixture

@@ -59,7 +59,7 @@ TEST_F(FeedReaderTest, AFullTableIsNeverCurrent) {
 }
 
 TEST_F(FeedReaderTest, AServerThatOnlyAFeedNamesIsNeededFromTheFirstCheckpoint) {
-  publisher_.set_peer_list({{parse_endpoint("127.0.0.1:1"), false}});
+  publisher_.set_peer_list({parse_endpoint("127.0.0.1:1")});
   run_until([&] { return has_problem("127.0.0.1:1: it refuses connections"); }, false);
   EXPECT_THAT(reader_.make_report().unlisted_servers, testing::ElementsAre("127.0.0.1:1"));
   EXPECT_FALSE(state_.may_screen(get_monotonic_ns()));

@@ -57,6 +57,12 @@ class SegmentScreenTest : public testing::TestWithParam<InstructionSet> {
     return segment;
   }
 
+  Segment make_keepalive(const SlotKey& key) {
+    Segment segment = complete_handshake(key, draw_syn());
+    --segment.sequence;
+    return segment;
+  }
+
   Flow open_session() { return open_session(draw_syn().flow); }
 
   Flow open_session(const Flow& flow) {
@@ -326,6 +332,48 @@ TEST_P(SegmentScreenTest, AGuessedCookieOnAnOlderSessionChangesNothing) {
   const Segment guess = complete_handshake(keys_.keys[0], syn);
   process_segment(guess);
   EXPECT_EQ(count_admitted(make_later_segment(guess, 1 << 30), 500), 500);
+}
+
+TEST_P(SegmentScreenTest, AKeepaliveWithACookiePassesAtEveryPositionAndIsNoCompletion) {
+  start_flood();
+  for (uint32_t size = 1; size <= kMaxBatchSize; size += size < 70 ? 1 : 17) {
+    keys_ = generator_.draw_keys(1 + size % kMaxLiveKeys);
+    std::vector<Segment> segments = forge_segments(size);
+    std::vector<uint32_t> keepalive_indexes;
+    for (uint32_t index = size % 3; index < size; index += 1 + generator_.draw_below(size)) {
+      segments[index] = make_keepalive(keys_.keys[generator_.draw_below(keys_.count)]);
+      keepalive_indexes.push_back(index);
+    }
+    const uint64_t old_count = count_passed(PassReason::kHandshake);
+    const std::vector<Outcome> outcomes = process_segments(segments);
+    for (const uint32_t index : keepalive_indexes) ASSERT_EQ(outcomes[index], Outcome::kSegment) << size;
+    ASSERT_EQ(count_passed(PassReason::kHandshake) - old_count, keepalive_indexes.size()) << size;
+  }
+  EXPECT_EQ(filter_.get_counters().completions[static_cast<size_t>(Validation::kValid)].get(), 0);
+}
+
+TEST_P(SegmentScreenTest, AKeepaliveAdmitsNoMoreThanASyn) {
+  start_flood();
+  const Segment keepalive = make_keepalive(keys_.keys[0]);
+  Segment reset = keepalive;
+  reset.flags |= kRst;
+  EXPECT_EQ(count_admitted(reset, 10), 0);
+  EXPECT_EQ(count_admitted(keepalive), 1);
+  EXPECT_EQ(count_admitted(make_later_segment(keepalive, 1 << 20), 100), 0);
+  EXPECT_EQ(count_admitted(make_later_segment(keepalive), 100), RecentHandshakes::kSynSegmentCount);
+  EXPECT_EQ(count_admitted(keepalive), 1);
+  EXPECT_EQ(count_admitted(make_later_segment(keepalive), 100), 0);
+}
+
+TEST_P(SegmentScreenTest, ABackloggedWorkerPassesOnlyTheKeepalivesThatFollowAFoundOne) {
+  start_flood();
+  const Segment keepalive = make_keepalive(keys_.keys[0]);
+  filter_.get_screen().set_backlogged(true);
+  EXPECT_EQ(count_admitted(keepalive), 0);
+  filter_.get_screen().set_backlogged(false);
+  EXPECT_EQ(count_admitted(keepalive), 1);
+  filter_.get_screen().set_backlogged(true);
+  EXPECT_EQ(count_admitted(keepalive), 1);
 }
 
 TEST_P(SegmentScreenTest, AResetWithACookieAdmitsNothing) {

@@ -70,8 +70,8 @@ TEST_F(SharedClaimsTest, OneTupleOnEveryServerFillsNoBucket) {
 }
 
 TEST(FilterMessagesTest, TheLargestPeerListAndManyHandshakesArriveUnchanged) {
-  std::vector<ListedPeer> peers(kOwnerCount - kFirstPeer, {parse_endpoint("[2001:db8::1]:9768"), false});
-  peers[1] = {parse_endpoint("198.18.1.1:1"), true};
+  std::vector<Endpoint> peers(kOwnerCount - kFirstPeer, parse_endpoint("[2001:db8::1]:9768"));
+  peers[1] = parse_endpoint("198.18.1.1:1");
   std::vector<LinuxHandshake> handshakes(
       1000, {{parse_address("2001:db8::9"), parse_address("2001:db8::1"), 1, 2}, 3});
   handshakes[1] = {{parse_address("198.18.0.1"), parse_address("192.0.2.1"), 4, 5}, UINT32_MAX};

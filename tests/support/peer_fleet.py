@@ -8,6 +8,7 @@ application. All links have an MTU of 1,500.
 
 import os
 import signal
+import socket
 
 from harness.admin import parse_endpoint
 from harness.daemons import make_daemon_command
@@ -27,6 +28,8 @@ CLIENT_SUBNET = 100
 CLIENT_ADDRESSES = get_subnet_addresses(CLIENT_SUBNET)
 SERVICE_ADDRESSES = [parse_endpoint(service)[0] for service in SERVICES]
 PEER_PORT = 9768
+KEEPALIVES = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+              (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 60)]
 STATEFUL_FIREWALL = f"""table inet host {{ chain input {{ type filter hook input priority 0; policy drop;
   ct state invalid drop; ct state established,related accept; meta l4proto ipv6-icmp accept; iif lo accept;
   tcp dport {{ {SERVICE_PORT}, {PEER_PORT} }} tcp flags & (syn | ack) == syn accept; }}; }}"""

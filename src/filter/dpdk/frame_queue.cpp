@@ -42,6 +42,8 @@ FrameQueue::Batch& FrameQueue::receive_batch(int64_t now_ns, PrefetchQueue& pref
   return batch;
 }
 
+bool FrameQueue::is_backlogged() const { return !has_room(batches_[next_index_].count); }
+
 void FrameQueue::fill_batch(Batch& batch, PrefetchQueue& prefetches) {
   const uint32_t first = batch.count;
   const std::span<rte_mbuf*> frames(batch.frames);

@@ -55,6 +55,8 @@ class FrameQueue {
     next_steal_ns_ = std::max(next_steal_ns_, now_ns + kDeferralNs);
   }
 
+  // Another full batch waits behind the one that receive_batch() has returned.
+  bool is_backlogged() const;
   QueueRole get_role() const { return queue_.role; }
 
  private:

@@ -163,6 +163,7 @@ uint32_t DpdkWorker::serve_queue(FrameQueue& queue, int64_t now_ns) {
   counters_.stolen_frames.add(received.stolen_count);
   // A full ring drops SYNs for free, whereas shedding one costs half of answering it.
   filter_.update_load(get_monotonic_ns(), {});  // after a stall, `now_ns` is older than the frames
+  filter_.get_screen().set_backlogged(queue.is_backlogged());
   const LiveKeys& keys = keys_.get_live_keys(get_unix_time_ms());
   Batch batch(received);
   sort_frames(batch);

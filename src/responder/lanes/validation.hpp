@@ -23,8 +23,8 @@ SYNTICK_INLINE uint32_t match_tags(const SipKey& key, const SynIdentity<WordPair
 }
 
 // Reads two vectors of segments with minimal IP headers: the SYNs and the cookies that they would
-// acknowledge.
-template <class Lanes, bool kIsIpv4>
+// acknowledge. `kSynDistance` is a segment's sequence number minus its SYN's.
+template <class Lanes, bool kIsIpv4, uint32_t kSynDistance = 1>
 SYNTICK_INLINE void load_completions(const PacketView* packets,
                                      SynIdentity<WordPair<Lanes>, kIsIpv4>& identity,
                                      WordPair<Lanes>& cookies) {
@@ -35,7 +35,7 @@ SYNTICK_INLINE void load_completions(const PacketView* packets,
     typename Lanes::Word words[kFirstWord + 16];
     load_words<Lanes>(packets + vector * Lanes::kCount, kFirstWord, words);
     auto& sequence = words[kFirstWord + Identity::kSequence];
-    sequence = Lanes::swap_bytes(Lanes::swap_bytes(sequence) - 1);
+    sequence = Lanes::swap_bytes(Lanes::swap_bytes(sequence) - kSynDistance);
     SYNTICK_UNROLL
     for (int index = 0; index < Identity::kWordCount; ++index)
       identity.words[index].vectors[vector] = words[kFirstWord + index];

@@ -9,7 +9,15 @@ void look_up_with_avx512(const LookupJob& job) {
   SegmentLookup<Avx512Lanes, kIsIpv4>::look_up_segments(job);
 }
 
+template <bool kIsIpv4>
+void match_keepalives_with_avx512(const LiveKeys& keys, const PacketView* packets, uint32_t count,
+                                  uint64_t* bits) {
+  SegmentLookup<Avx512Lanes, kIsIpv4>::keep_keepalive_matches(keys, packets, count, bits);
+}
+
 template void look_up_with_avx512<false>(const LookupJob& job);
 template void look_up_with_avx512<true>(const LookupJob& job);
+template void match_keepalives_with_avx512<false>(const LiveKeys&, const PacketView*, uint32_t, uint64_t*);
+template void match_keepalives_with_avx512<true>(const LiveKeys&, const PacketView*, uint32_t, uint64_t*);
 
 }  // namespace syntick

@@ -21,6 +21,21 @@ class SegmentLookup {
     }
   }
 
+  static void keep_keepalive_matches(const LiveKeys& keys, const PacketView* packets, uint32_t count,
+                                     uint64_t* bits) {
+    for (uint32_t first = 0; first < count; first += kStepSize) {
+      const uint64_t step_mask = ((uint64_t{1} << kStepSize) - 1) << first % 64;
+      if ((bits[first / 64] & step_mask) == 0) continue;
+      Identity identity;
+      WordPair<Lanes> cookies;
+      load_completions<Lanes, kIsIpv4, 0>(packets + first, identity, cookies);
+      uint64_t matches = 0;
+      for (uint32_t index = 0; index < keys.count; ++index)
+        matches |= match_tags(keys.keys[index].hash_key, identity, cookies);
+      bits[first / 64] &= ~step_mask | matches << first % 64;
+    }
+  }
+
  private:
   using Word = typename Lanes::Word;
   using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;

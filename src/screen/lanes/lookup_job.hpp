@@ -34,4 +34,13 @@ void look_up_with_avx2(const LookupJob& job);
 template <bool kIsIpv4>
 void look_up_with_avx512(const LookupJob& job);
 
+// Clears in `bits` the packets that lack a live key's 27 zero bits for a SYN with their own sequence number.
+// `packets` is as in LookupJob.
+template <bool kIsIpv4>
+void match_keepalives_with_avx2(const LiveKeys& keys, const PacketView* packets, uint32_t count,
+                                uint64_t* bits);
+template <bool kIsIpv4>
+void match_keepalives_with_avx512(const LiveKeys& keys, const PacketView* packets, uint32_t count,
+                                  uint64_t* bits);
+
 }  // namespace syntick
