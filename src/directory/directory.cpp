@@ -22,6 +22,8 @@ constexpr int64_t kPollIntervalMs = 10;
 constexpr int64_t kInspectionIntervalMs = 1000;
 // A report and a lookup of the routes take time for each peer, so each this many peers skip one more.
 constexpr size_t kPeersPerSkippedInterval = 128;
+// For each report and direction. One stall of this server makes all its peers' feeds stale.
+constexpr size_t kMaxLoggedPeerCount = 16;
 
 }  // namespace
 
@@ -237,15 +239,23 @@ void Directory::store_report(ExchangeReport report, int64_t owner_timeout_ms, in
   if ((report.is_publishing && have_all_answered(report.peers)) || now_ms - start_ms_ >= owner_timeout_ms)
     has_waited_ = true;
   const std::scoped_lock lock(mutex_);
+  size_t current_count = 0;
+  size_t problem_count = 0;
   for (const auto& [owner, peer] : report.peers) {
     const auto old = report_.peers.find(owner);
     if (old == report_.peers.end() || old->second.state == peer.state) continue;
     if (peer.state == PeerState::kCurrent) {
-      log_info("the feed of peer {} is current", format_endpoint(peer.endpoint));
-    } else if (old->second.state == PeerState::kCurrent || peer.state == PeerState::kExpired) {
+      if (++current_count <= kMaxLoggedPeerCount)
+        log_info("the feed of peer {} is current", format_endpoint(peer.endpoint));
+    } else if (peer.state == PeerState::kExpired ||
+               (old->second.state == PeerState::kCurrent && ++problem_count <= kMaxLoggedPeerCount)) {
       log_warning("{}", *find_peer_problem(peer, routes_ ? routes_->find_interface_index(peer.endpoint) : 0));
     }
   }
+  if (current_count > kMaxLoggedPeerCount)
+    log_info("the feeds of {} more peers are current", current_count - kMaxLoggedPeerCount);
+  if (problem_count > kMaxLoggedPeerCount)
+    log_warning("the feeds of {} more peers are not current", problem_count - kMaxLoggedPeerCount);
   report_ = std::move(report);
 }
 

@@ -44,6 +44,7 @@ Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
     if (state_.routes[owner].endpoint.port != 0)
       subscriber_.restore_peer(owner, state_.routes[owner].endpoint);
   }
+  publisher_.set_accept_handler([this](const Address& address) { subscriber_.cancel_backoff(address); });
   sessions_.set_unix_offset_ms(get_unix_time_ms() - get_monotonic_ms());
   table_.request_snapshot(kSelf);
   table_.apply_requests();

@@ -105,8 +105,11 @@ void FeedPublisher::send_due_bundle(int64_t now_ms) {
 
 void FeedPublisher::accept_subscribers(int64_t now_ms) {
   for (int count = 0; count < 64; ++count) {
-    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    SocketAddress source;
+    socklen_t size = SocketAddress::kCapacity;
+    FileDescriptor socket(accept4(listener_.get(), source.get(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.is_open()) return;
+    if (handle_accepted_address_) handle_accepted_address_(source.to_endpoint().address);
     if (handshake_ids_.size() == kMaxHandshakeCount) remove_subscriber(handshake_ids_.begin()->first);
     configure_accepted_socket(socket.get());
     poller_.watch_socket(socket.get(), EPOLLIN, ++last_id_);

@@ -18,6 +18,10 @@ class FeedPublisher {
   FeedPublisher(const TlsContext& tls, std::function<std::vector<Claim>()> list_claims);
 
   void set_listener(FileDescriptor listener);
+  // `handle_address` gets each new connection's source address, which is not authenticated.
+  void set_accept_handler(std::function<void(const Address&)> handle_address) {
+    handle_accepted_address_ = std::move(handle_address);
+  }
   // Subscribers learn a change by reconnecting.
   void set_identity(ServerId server_id, const SipKey& tunnel_key);
   // Both go out with the next changes.
@@ -71,6 +75,7 @@ class FeedPublisher {
 
   const TlsContext& tls_;
   std::function<std::vector<Claim>()> list_claims_;
+  std::function<void(const Address&)> handle_accepted_address_;
   Poller poller_;
   FileDescriptor listener_;
   bool is_accepting_ = false;

@@ -25,6 +25,9 @@ constexpr uint32_t kMaxLateCount = 300;  // 30 s, which is more than a new subsc
 constexpr int64_t kPollLagMs = 300;
 // A paused feed's keepalives only find a cut link, because a poll finds a silent peer.
 constexpr size_t kPausedKeepalivesPerSecond = 30;
+// A server's attempts at all the peers that refuse. It needs no more, because a peer that starts connects
+// first.
+constexpr int64_t kRefusedAttemptsPerSecond = 30;
 
 }  // namespace
 
@@ -61,6 +64,12 @@ void FeedSubscriber::enable_relays(RelayQueue& queue, const std::optional<Endpoi
   groups_.reset();
 }
 
+void FeedSubscriber::cancel_backoff(const Address& address) {
+  for (Link& link : links_) {
+    if (link.peer != nullptr && link.peer->endpoint.address == address) link.has_started = true;
+  }
+}
+
 bool FeedSubscriber::handle_sockets() {
   const int64_t start_ms = read_clock_ms_();
   const std::vector<uint64_t> owners = poller_.list_ready_ids();
@@ -83,10 +92,11 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
     table_.apply_requests();
     request_time_ms_ = now_ms;
   }
-  const auto is_alive = [&](const Link& link) {
-    return link.answer_time_ms && now_ms - *link.answer_time_ms < kMaxAnswerAgeMs;
+  const auto has_answered = [&](const Link& link, int64_t max_age_ms) {
+    return link.answer_time_ms && now_ms - *link.answer_time_ms < max_age_ms;
   };
   size_t alive_count = 1;
+  refusing_count_ = 0;
   for (Owner owner = kFirstPeer; owner < links_.size(); ++owner) {
     if (links_[owner].peer == nullptr) continue;
     try {
@@ -94,7 +104,9 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
     } catch (const std::runtime_error& error) {
       close_connection(owner, error.what());
     }
-    alive_count += is_alive(links_[owner]);
+    // Without the backoff, during which the peer would pass for part of a majority after a partition.
+    alive_count += has_answered(links_[owner], kMaxAnswerAgeMs);
+    refusing_count_ += links_[owner].peer->has_refused;
   }
   const int64_t interval_ms = std::min(now_ms - maintenance_time_ms_.value_or(now_ms), kMaxFeedLagMs);
   maintenance_time_ms_ = now_ms;
@@ -102,7 +114,7 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
     Link& link = links_[owner];
     if (link.peer == nullptr) continue;
     Peer& peer = *link.peer;
-    if (is_alive(link)) {
+    if (has_answered(link, kMaxAnswerAgeMs + link.backoff_ms)) {
       link.silence_ms = 0;
       peer.state = now_ms - peer.complete_until_ms < kMaxFeedLagMs ? PeerState::kCurrent : PeerState::kStale;
     } else if (peer.state != PeerState::kExpired) {
@@ -142,6 +154,7 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
     if (!connection->is_connected) {
       if (attempt_age_ms <= kConnectTimeoutMs) return;
       links_[owner].peer->has_refused = false;
+      link.backoff_ms = 0;
       throw FeedError("no answer to a TCP connection");
     }
     if (now_ms - *link.answer_time_ms >= 1000 &&
@@ -158,9 +171,11 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
     return;
   }
   const std::vector<FeedKey>& keys = tls_.get_keys();
-  const int64_t delay_ms = std::min<int64_t>(100 * int64_t{link.failure_count}, 1000);
+  const int64_t delay_ms =
+      std::min<int64_t>(100 * int64_t{link.failure_count}, 1000) + (link.has_started ? 0 : link.backoff_ms);
   if (keys.empty() || attempt_age_ms < delay_ms || table_.has_pending_request(owner)) return;
   link.attempt_time_ms = now_ms;
+  link.has_started = false;
   // A peer that is a step of a rotation away has only one of the keys.
   link.connection = std::make_unique<Connection>(tls_, start_connection(links_[owner].peer->endpoint),
                                                  keys[link.failure_count / 2 % keys.size()].fingerprint);
@@ -247,6 +262,9 @@ void FeedSubscriber::read_feed(Owner owner) {
   if (!connection.is_connected) {
     const int error = take_socket_error(connection.stream.get_socket());
     links_[owner].peer->has_refused = error == ECONNREFUSED;
+    // Nobody connects to a filter, so nothing would cancel its backoff.
+    const bool may_back_off = error == ECONNREFUSED && relay_queue_ != nullptr;
+    link.backoff_ms = may_back_off ? refusing_count_ / kRefusedAttemptsPerSecond * 1000 : 0;
     if (error == 0 || error == ECONNREFUSED) link.answer_time_ms = read_clock_ms_();
     if (error != 0) throw FeedError(std::generic_category().message(error));
     connection.is_connected = true;

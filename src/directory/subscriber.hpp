@@ -63,6 +63,8 @@ class FeedSubscriber {
   // For a server: reads feeds from relays, and adds its own group's to `queue`, which must outlive it.
   // `own_endpoint` is its entry in the others' lists, if that is known. Call it after each set_peers().
   void enable_relays(RelayQueue& queue, const std::optional<Endpoint>& own_endpoint);
+  // Call it when `address` connects to this server's own feed, because a peer there may have started.
+  void cancel_backoff(const Address& address);
 
   // Returns false if no socket was ready.
   bool handle_sockets();
@@ -106,6 +108,8 @@ class FeedSubscriber {
     std::unique_ptr<Connection> connection;
     std::optional<int64_t> attempt_time_ms;
     uint32_t failure_count = 0;  // since the last snapshot
+    int64_t backoff_ms = 0;      // added to the delay after a refusal, while many peers refuse
+    bool has_started = false;    // its address has connected to this server since the last attempt
     std::optional<int64_t> answer_time_ms;
     int64_t silence_ms = 0;
   };
@@ -136,6 +140,7 @@ class FeedSubscriber {
   std::vector<Link> links_;
   std::optional<int64_t> maintenance_time_ms_;
   int64_t request_time_ms_ = 0;
+  int64_t refusing_count_ = 0;                        // of the peers
   absl::flat_hash_map<uint64_t, Owner> feed_owners_;  // by feed id, for the connections that have a snapshot
   RelayQueue* relay_queue_ = nullptr;
   std::optional<Endpoint> own_endpoint_;

@@ -212,5 +212,48 @@ TEST_F(RelayedFleetTest, NoClaimIsSkippedWhileServersStopAndRestart) {
   run_until_settled(kRelayedCount);
 }
 
+TEST_F(RelayedFleetTest, AServerBacksOffFromManyRefusingPeersUntilTheyConnectToIt) {
+  std::vector<FileDescriptor> sockets;  // they refuse until they listen
+  std::vector<Endpoint> endpoints;
+  for (uint32_t index = 0; index < 300; ++index) {
+    const SocketAddress address(parse_endpoint(fmt::format("127.1.{}.{}:0", index / 100, index % 100 + 1)));
+    sockets.emplace_back(socket(AF_INET, SOCK_STREAM, 0));
+    ASSERT_EQ(bind(sockets.back().get(), address.get(), address.get_size()), 0);
+    endpoints.push_back(get_local_endpoint(sockets.back().get()));
+  }
+  Server& server = servers[0];
+  server.subscriber.set_peers(endpoints, now_ms);
+  bool has_accepted = false;
+  server.publisher->set_accept_handler([&](const Address& address) {
+    server.subscriber.cancel_backoff(address);
+    has_accepted = true;
+  });
+  const auto run_for = [&](int64_t duration_ms) {
+    for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms; now_ms += 100) {
+      server.subscriber.maintain_peers(now_ms);
+      sleep_ms(1);
+      while (server.subscriber.handle_sockets()) {
+      }
+    }
+  };
+  const auto get_peer = [&](Owner index) { return server.subscriber.get_peers().at(kFirstPeer + index); };
+  run_for(4000);  // the backoff is 10 s
+  for (const int index : {0, 1}) ASSERT_EQ(listen(sockets[index].get(), 8), 0);
+
+  const FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
+  const SocketAddress source({endpoints[0].address, 0}), destination(server.endpoint);
+  ASSERT_EQ(bind(client.get(), source.get(), source.get_size()), 0);
+  ASSERT_EQ(connect(client.get(), destination.get(), destination.get_size()), 0);
+  while (!has_accepted) server.publisher->handle_sockets(now_ms);
+  run_for(3000);
+  EXPECT_FALSE(get_peer(0).has_refused);
+  EXPECT_TRUE(get_peer(1).has_refused);
+  EXPECT_EQ(get_peer(1).state, PeerState::kStale) << "a peer must not count as silent during its backoff";
+
+  run_for(8000);
+  EXPECT_FALSE(get_peer(1).has_refused);
+  EXPECT_EQ(get_peer(2).state, PeerState::kStale);
+}
+
 }  // namespace
 }  // namespace syntick::directory
