@@ -76,8 +76,8 @@ void run_detach(const DetachArguments& arguments) {
   const Interface interface = find_any_interface(arguments.interface_name);
   server::require_no_problems(server::check_capabilities());
   const bool is_attached = server::is_attached(interface);
-  if (!arguments.is_dry_run) server::delete_reset_guard();
   if (!is_attached || arguments.is_dry_run) {
+    if (!arguments.is_dry_run) server::delete_reset_guard();
     fmt::print("{}: {}\n", interface.name, is_attached ? "attached" : "not attached");
     return;
   }
@@ -86,6 +86,7 @@ void run_detach(const DetachArguments& arguments) {
   } else {
     server::drain_and_detach(interface, std::optional<std::chrono::duration<double>>(arguments.drain_time_s));
   }
+  server::delete_reset_guard();
   fmt::print("{}: detached\n", interface.name);
 }
 

@@ -107,3 +107,19 @@ def test_a_guarded_host_serves_and_refuses_clients_and_detach_removes_the_guard(
             fleet.connect(service)
     server.run_syntick("server", "detach", "--interface", INTERFACE)
     assert count_guard_rules(server) == 0
+
+
+def test_a_refused_detach_keeps_the_guard(fleet):
+    fleet.start_daemons()
+    server, owner = fleet.servers
+    fleet.set_next_hops(owner)
+    sessions = fleet.open_sessions(2)
+    fleet.set_next_hops(server)
+    check_sessions(sessions)
+    server.kill_daemon()
+    run_guard(server, interface=[INTERFACE, "eth1"])  # which has no programs
+    result = server.run_syntick("server", "detach", "--interface", INTERFACE, expected_code=1)
+    assert "2 moved sessions" in result.stderr
+    assert count_guard_rules(server) == 2
+    server.run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    assert count_guard_rules(server) == 0
