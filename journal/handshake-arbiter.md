@@ -91,6 +91,24 @@ The client's next segment is the receipt: it has either acknowledged a greeting 
 feed is stale, which outlasts the detection of a silent owner, whose tuple then goes to the arbiter. I first let all go on that long. But an owner that had opened the connection and was cut off
 10 s later could then have lost it to a repeat. `RingCursor` is gone. A forwarded bare ACK now costs a validation of its cookie, and any other forwarded segment one hash lookup.
 
+**A handoff's repeat ends with its receiver's claim.** A cut of the peer link within 2 s of a handoff made the feed stale, so the repeats went on until the receiver was silent, and the sender opened
+each connection again: 20 sockets for 10 idle clients. The claim is a receipt there, because the receiver had none before. On a reused tuple it had one, which leaves T17.
+
+## Deferred accept
+
+`TCP_DEFER_ACCEPT` ignored the bare ACK before the directory saw it. So the request was data without an ACK, and every connection waited for the feeds and its client's retransmission (p50 209 ms against 1 ms).
+
+| Option | Verdict |
+|---|---|
+| A flag that lets the request skip the feeds | The handshake stays unclaimed while it is deferred, so only the arbiter excludes a second server. With 3 to 10% loss between servers, 6 of 6,513 such connections had opened twice. |
+| **The bare ACK is arbitrated and claimed as any other, and then ignored** | Chosen, and the only one built. A request that moves follows the claim. It may still be handed off, if the listener has gone. |
+
+## A marked aggregate behind a firewall
+
+The encapsulation mark also keeps an aggregate from becoming the segments that netfilter must see. Its opening failed, and that blocked its client's retransmissions: 40 of 425 large requests hung with 10% loss
+between servers on veths, and none once the sender segmented them. Never querying with an aggregate was rejected: every large first request that overtakes its answer would wait for a retransmission, also on real cards.
+Instead a server with netfilter hooks drops a marked aggregate that would open a connection, and its process repeats it as a bare ACK.
+
 ## An idle session at a removal
 
 `detach` cannot count a session that has been idle since its move. Two designs were weighed, and neither was built.

@@ -65,6 +65,7 @@ struct sk_buff {
   uint32_t skb_iif, len, mark, hash;
   uint16_t tc_index;
   uint8_t active_extensions;
+  uint8_t encapsulation : 1;
 };
 struct xdp_rxq_info {
   net_device* dev;

@@ -14,6 +14,7 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 
 from harness.clock import FakeClock
 from harness.daemons import make_daemon_command
+from harness.errors import LabError
 from harness.frames import prepare_filter_link
 from harness.inventory import write_inventory
 from harness.namespace import add_veth
@@ -695,6 +696,62 @@ def test_an_aggregate_that_returns_from_its_arbiter_removes_its_half_open_socket
     assert server.get_status()["counters"]["steering"]["rewrite_paused"] == 0
 
 
+@FAMILIES
+def test_an_aggregate_from_a_peer_opens_its_connection_behind_a_stateful_firewall(pair, family):
+    """As a filter would, the other server answers the SYNs. The bare ACKs' queries are lost."""
+    server, other = pair.servers
+    load_ruleset(server.namespace, STATEFUL_FIREWALL)
+    pair.start_daemons(syn_cookies="always")
+    load_ruleset(pair.router, f"""table {("ip", "ip6")[family]} syns {{ chain divert {{
+        type filter hook prerouting priority 0;
+        iif clients tcp flags syn dup to {other.addresses[family]} device {other.router_interface} drop;
+        }}; }}
+        table inet peers {{ chain forward {{ type filter hook forward priority 0;
+        udp dport {PEER_PORT} meta length < 1000 drop; }}; }}""")
+    sessions = []
+    for _ in range(30):  # so the other server arbitrates some
+        sessions.append(pair.connect(SERVICES[family]))
+        sessions[-1].sendall(b"x" * 3000)
+    assert all(receive_exactly(session, 3000) == b"x" * 3000 for session in sessions)
+    assert server.count_packets("queried") > 0
+    assert server.get_status()["counters"]["steering"]["open_failed"] == 0
+
+
+def defer_accepts(fleet):
+    for server in fleet.servers:
+        server.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_deferred_accept_waits_for_the_request_and_not_for_the_feeds(pair, service):
+    defer_accepts(pair)
+    pair.start_daemons()
+    server = pair.servers[0]
+    idle_sessions = [pair.connect(service) for _ in range(20)]  # so each server arbitrates some
+    for _ in range(20):
+        check_sessions([pair.connect(service)])
+    assert pair.count_connections() == 20
+    check_sessions(idle_sessions)
+    assert server.count_packets("awaiting_feeds") == 0
+    assert pair.count_connections() == 40
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_deferred_handshake_is_claimed_and_so_opens_once_without_its_arbiter(pair, service):
+    defer_accepts(pair)
+    pair.start_daemons()
+    owner, other = pair.servers
+    sessions = [pair.connect(service) for _ in range(20)]
+    pair.wait_for_entries(other, owner, len(sessions))
+    # Byte 11 of the datagram is its kind, and 3 is a query.
+    load_ruleset(pair.router, f"""table inet peers {{ chain forward {{ type filter hook forward priority 0
+        udp dport {PEER_PORT} @th,88,8 == 3 drop; }}; }}""")
+    for server in (other, owner):
+        pair.set_next_hops(server)
+        check_sessions(sessions)
+    assert [len(server.application.peers) for server in pair.servers] == [len(sessions), 0]
+
+
 def test_the_next_process_repeats_a_lost_query_after_thousands_of_answered_ones(pair):
     pair.start_daemons(syn_cookies="always")
     server = pair.servers[0]
@@ -750,6 +807,40 @@ def test_a_client_whose_ack_goes_to_a_peer_gets_its_greeting(pair, event, fault)
     sessions = connect_clients()
     check_greetings(sessions)
     assert pair.count_sockets() == len(sessions)
+
+
+@pytest.mark.slow
+def test_a_claimed_handoff_is_not_opened_again_when_its_receiver_is_cut_off(pair):
+    pair.start_daemons(syn_cookies="always")
+    receiver, sender = pair.servers
+    wait_until(lambda: sender.get_peer(receiver)["is_accepting"], "an accepting peer")
+    sender.run_syntick("server", "drain")
+    pair.set_next_hops(sender)
+    sessions = [pair.connect(service) for service in SERVICES * 5]
+    wait_until(lambda: pair.count_connections() == len(sessions), "the connections")
+    pair.wait_for_entries(sender, receiver, len(receiver.application.peers))
+    drop_peer_packets(pair, "tcp, udp")
+    wait_until(lambda: sender.get_peer(receiver)["state"] == "silent", "a silent peer")
+    time.sleep(2.5)  # past two of the process's repeats
+    assert pair.count_sockets() == len(sessions)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T17: an earlier claim is no receipt")
+def test_a_forwarded_ack_is_not_opened_again_when_its_owner_is_cut_off(pair):
+    pair.start_daemons(syn_cookies="always")
+    owner, sender = pair.servers
+    session = pair.connect(SERVICES[0], 20_000)
+    check_sessions([session])
+    abort_session(session)
+    pair.wait_for_entries(sender, owner, 1)
+    pair.set_next_hops(sender)
+    drop_peer_packets(pair, "tcp")
+    pair.connect(SERVICES[0], 20_000)
+    wait_until(lambda: sender.get_peer(owner)["state"] == "silent", "a silent peer")
+    with contextlib.suppress(LabError):
+        wait_until(lambda: sender.application.peers, "a second opening", 10)
+    assert pair.count_sockets() == 1
 
 
 @pytest.mark.parametrize("service", SERVICES)

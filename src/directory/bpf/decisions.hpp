@@ -162,6 +162,29 @@ SYNTICK_INLINE int route_completion(__sk_buff* packet, const Segment& segment, C
   return kLocal;
 }
 
+// Returns the record of the segment's handshake, or null.
+SYNTICK_INLINE Completion* find_own_completion(const Segment& segment) {
+  const uint64_t fingerprint = hash_session(bpf::get_words(segment.flow));
+  Completion* completion = find_completion(fingerprint);
+  return completion != nullptr && completion->fingerprint == fingerprint &&
+                 completion->acknowledgement == segment.acknowledgement
+             ? completion
+             : nullptr;
+}
+
+// For a handshake that this server has won and not opened. It may have no listener when the request arrives.
+SYNTICK_INLINE void allow_handoff(const Segment& segment) {
+  if (Completion* completion = find_own_completion(segment)) completion->receiver = kNoOwner;
+}
+
+// True if the peer to which this server has handed the completion has claimed its tuple. A further repeat
+// would open the connection again once that peer is silent.
+SYNTICK_INLINE bool is_handoff_claimed(const Segment& segment) {
+  const Completion* completion = find_own_completion(segment);
+  return completion != nullptr && completion->receiver >= kFirstPeer &&
+         look_up_owner(completion->fingerprint, false) == completion->receiver;
+}
+
 // False while a peer may have the segment's session. Its retransmission then finds the feeds further on.
 SYNTICK_INLINE bool is_absence_proven(const Segment& segment) {
   const DirectoryState* state = find_value(dir_state, 0);

@@ -31,8 +31,10 @@ SYNTICK_BPF_FUNCTION Verdict defer_accept(__sk_buff* packet, uint64_t socket_add
       get_deferred_timeout_count(listener) - SYNTICK_READ_BIT_FIELD(request, num_timeout);
   const Segment& segment = scratch.segment;
   RewrittenHandshake* entry = remaining_count > 0 ? find_rewritten_handshake(segment) : nullptr;
-  if (entry == nullptr || entry->state != RewriteState::kSent) return kMayOpen;
+  if (entry == nullptr || !entry->awaits_completion()) return kMayOpen;
   measure_rtt(*entry, read_boot_time_ms());
+  if (const Verdict verdict = claim_deferred_completion(packet); verdict != kLocal) return verdict;
+  entry->state = RewriteState::kSent;
   // The last timeout may precede this packet, which would then open a connection with the wrong number.
   if (remaining_count == 1) return kDrop;
   scratch.output = {.flow = segment.flow,

@@ -6,6 +6,8 @@
 #include "directory/bpf/decisions.hpp"
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/records.hpp"
+#include "server/bpf/kernel/bit_fields.hpp"
+#include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/kernel/sockets.hpp"
 #include "server/bpf/packet/drain.hpp"
 
@@ -62,6 +64,14 @@ SYNTICK_BPF_FUNCTION int claim_linux_handshake() {
   return 0;
 }
 
+// An aggregate that a peer has sent over a veth keeps its encapsulation mark. It then cannot be shortened
+// into the segments that netfilter must see before an opening.
+SYNTICK_BPF_FUNCTION int is_unusable_aggregate(__sk_buff* packet) {
+  if (packet->gso_size == 0 || find_hooks(packet) == 0) return false;
+  const auto* buffer = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(packet));
+  return SYNTICK_READ_BIT_FIELD(buffer, encapsulation) != 0;
+}
+
 // For a valid completion that is no replay. Returns the verdict if it must wait or a peer takes it. Otherwise
 // it claims the session, and returns kLocal.
 SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capacity) {
@@ -72,12 +82,23 @@ SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capaci
       (scratch->stage == Stage::kResubmit && !directory::is_own_session(scratch->segment.flow))) {
     const Verdict verdict{directory::route_completion(packet, scratch->segment, capacity)};
     scratch->awaits_peers = verdict == kDrop || directory::is_query(packet);
-    if (verdict == kLocal) cancel_repeat(scratch->segment.flow);
-    return verdict;
-  }
-  if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)
+    if (verdict != kLocal) return verdict;
+    cancel_repeat(scratch->segment.flow);
+  } else if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit) {
     directory::claim_session(scratch->segment.flow);
-  return kLocal;
+  }
+  if (!is_unusable_aggregate(packet)) return kLocal;
+  scratch->awaits_peers = true;  // so the process repeats it as a bare ACK
+  return kDrop;
+}
+
+// For a bare ACK that TCP_DEFER_ACCEPT ignores. It settles the handshake's server as any other does, so the
+// request awaits no peer. Returns kLocal or the verdict.
+SYNTICK_INLINE Verdict claim_deferred_completion(__sk_buff* packet) {
+  const Verdict verdict = claim_completion(packet, Capacity::kAvailable);
+  if (const Scratch* scratch = find_scratch_for_peers(); scratch != nullptr && verdict == kLocal)
+    directory::allow_handoff(scratch->segment);
+  return verdict;
 }
 
 // For a segment that Linux would reset. False while a peer may have its session.

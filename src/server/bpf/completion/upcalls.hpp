@@ -98,7 +98,8 @@ SYNTICK_BPF_FUNCTION int update_repeat(__sk_buff* packet) {
     load_options(packet, context);
   } else if (directory::is_query(packet)) {
     return 0;  // it follows its completion
-  } else if (!is_bare_ack(segment) || !is_completion_for_peers(packet)) {
+  } else if (!is_bare_ack(segment) || directory::is_handoff_claimed(segment) ||
+             !is_completion_for_peers(packet)) {
     cancel_repeat(segment.flow);
     return 0;
   }
