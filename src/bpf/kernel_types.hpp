@@ -133,7 +133,7 @@ struct tcp_request_sock {
 struct tcp_sock {
   inet_connection_sock inet_conn;
   uint32_t rcv_nxt, rcv_wnd, snd_una, write_seq, max_window;
-  uint64_t bytes_received, bytes_sent, bytes_acked;
+  uint64_t bytes_received, bytes_acked;
   request_sock* fastopen_rsk;
   tcp_md5sig_info* md5sig_info;
   tcp_ao_info* ao_info;

@@ -49,7 +49,6 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
     if (is_completion && is_new_handshake(scratch)) count_linux_connection(context);
     if (is_completion || socket->state == BPF_TCP_SYN_RECV) claim_linux_handshake();
     confirm_late_connection(socket);
-    detect_greeting(socket);
     context.count_packet(Steering::kExistingSocket);
     return kPass;
   }

@@ -20,9 +20,9 @@ from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
-BACKLOG = 8  # so that each limit of congestion.hpp is a number of connections
+BACKLOG = 8  # so that each limit of congestion.hpp is a number of connections, which may be exceeded by one
 FIRST_PORT = 3000
-END_TIME, HANDSHAKE_COUNT, GREETING_END_TIME = 0, 2, 3  # words of a Congestion
+END_TIME, HANDSHAKE_COUNT = 0, 2  # words of a Congestion
 MIN_REPEAT_AGE_S = 0.37
 
 
@@ -95,49 +95,74 @@ class Service:
 
 
 @pytest.mark.parametrize("uses_xdp", [False, True])
-def test_congested_queue_is_kept_for_clients_with_data(host, uses_xdp):
+def test_congested_service_holds_idle_clients_and_keeps_room_for_data(host, uses_xdp):
     service = Service(host, uses_xdp)
-    syn_acks = service.start_congestion(10)
-    for syn_ack in syn_acks[:3]:
+    syn_acks = service.start_congestion(11)
+    for syn_ack in syn_acks[:8]:
         service.open_connection(syn_ack)
-    for syn_ack in syn_acks[3:]:
+    for syn_ack in syn_acks[8:10]:
         service.send_refused_completion(syn_ack)
-    syn = service.make_syn()
-    assert service.link.exchange_packet(syn)[TCP].dport == syn[TCP].sport
-    for syn_ack in syn_acks[4:]:
-        service.open_connection(syn_ack, b"request")
-    service.send_refused_syn(service.make_syn())
-    assert service.accept_clients(9) == [0, 1, 2, *range(4, 10)]
-    assert service.node.get_counters()["steering"]["segment_queued"] == 0
-    service.open_connection(syn_acks[3], b"late request")
+    service.open_connection(syn_acks[10], b"request")
+    clients = service.accept_clients(2)
+    # While the queue refuses even repeated SYNs, so that those cannot starve a held completion.
+    wait_until(lambda: service.get_queue_length() == 8, "a held completion opens")
+    clients += service.accept_clients(9)
+    assert clients[:9] == [*range(8), 10]
+    assert sorted(clients[9:]) == [8, 9]
 
 
 @pytest.mark.parametrize("uses_xdp", [False, True])
-def test_congested_service_that_greets_holds_completions_and_prefers_repeated_syns(host, uses_xdp):
+def test_congested_service_refuses_first_syns_then_repeated_ones_and_then_completions(host, uses_xdp):
     service = Service(host, uses_xdp)
-    syn_acks = service.start_congestion(10)
-    service.open_connection(syn_acks[9])
-    host.enter_context(service.listener.accept()[0]).sendall(b"greeting")
-    service.link.send_packets(make_reply(service.link.receive_packet()))
-
-    def has_seen_greeting():
-        with edit_congestion(service.node) as words:
-            return words[GREETING_END_TIME] != 0
-
-    wait_until(has_seen_greeting, "the server notices the greeting")
-    for syn_ack in syn_acks[:7]:
+    syn_acks = service.start_congestion(8)
+    for syn_ack in syn_acks[:3]:
         service.open_connection(syn_ack)
-    service.send_refused_completion(syn_acks[7])
-    service.open_connection(syn_acks[8], b"request")
-
-    clients = service.accept_clients(3)
     syn, start_s = service.make_syn(), time.monotonic()
     service.send_refused_syn(syn)
+    for syn_ack in syn_acks[3:6]:
+        service.open_connection(syn_ack)
     wait_until(lambda: service.is_answered(syn), "the repeated SYN is answered")
     assert time.monotonic() - start_s > MIN_REPEAT_AGE_S
     service.send_refused_syn(service.make_syn())
-    assert service.get_queue_length() == 5
-    assert clients + service.accept_clients(6) == [*range(7), 8, 7]
+    service.open_connection(syn_acks[6])
+    service.send_refused_syn(syn)
+    service.open_connection(syn_acks[7])
+
+
+def test_idle_timeout_notice_to_one_bot_changes_no_decision(host):
+    def is_first_syn_refused():
+        def get_decision_counts():
+            counters = service.node.get_counters()
+            return counters["packets"]["syn_answered"], counters["steering"]["syn_accept_queue_full"]
+
+        old_counts = get_decision_counts()
+        service.link.send_packets(service.make_syn())
+        wait_until(lambda: get_decision_counts() != old_counts, "the server decides")
+        return get_decision_counts()[0] == old_counts[0]
+
+    service = Service(host)
+    syn_acks = service.start_congestion(4)
+    service.open_connection(syn_acks[0])
+    connection = host.enter_context(service.listener.accept()[0])
+    for syn_ack in syn_acks[1:]:
+        service.open_connection(syn_ack)
+    was_refused = is_first_syn_refused()
+    connection.sendall(b"HTTP/1.1 408 Request Timeout")
+    notice = next(packet for packet in iter(service.link.receive_packet, None) if packet[TCP].flags == "PA")
+    service.link.send_packets(make_reply(notice))
+    assert is_first_syn_refused() == was_refused
+
+
+@pytest.mark.parametrize("is_congested", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, reason="G15: a congested service refuses SYNs that stock Linux answers"))])
+def test_player_is_answered_while_the_queue_has_room(host, is_congested):
+    service = Service(host)
+    if is_congested:
+        service.start_congestion(0)
+    for syn_ack in [service.link.exchange_packet(service.make_syn()) for _ in range(BACKLOG - 1)]:
+        service.open_connection(syn_ack)
+    syn = service.make_syn()
+    wait_until(lambda: service.is_answered(syn), "a SYN is answered", 2 if is_congested else TIMEOUT_S)
 
 
 def test_full_queue_is_a_congestion_only_while_many_connections_open(host):

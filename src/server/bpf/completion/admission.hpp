@@ -17,7 +17,6 @@ struct AdmissionChecks {
   const Context& context;
   const tcp_sock* listener;  // null if the tuple is in use
   bool is_half_open = false;
-  Load load = Load::kNormal;  // set by is_full()
 
   SYNTICK_INLINE CookieState validate_cookie() const {
     Scratch& scratch = *context.scratch;
@@ -41,10 +40,10 @@ struct AdmissionChecks {
       return is_bare_ack(scratch.segment) && is_recorded_completion(kAttempted);
     return scratch.stage == Stage::kResubmit && is_aborted(scratch.segment) && record_completion(kOpened);
   }
-  SYNTICK_INLINE bool is_full() {
+  SYNTICK_INLINE bool is_full() const {
     if (listener == nullptr) return false;
-    load = detect_congestion(*context.scratch, listener);
-    return are_accept_queues_full(listener, get_completion_queue_limit(load, *context.scratch));
+    const bool is_congested = detect_congestion(*context.scratch, listener);
+    return are_accept_queues_full(listener, get_completion_queue_limit(is_congested, *context.scratch));
   }
 };
 
@@ -98,13 +97,9 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
     scratch.old_route = get_cached_route(full_socket, scratch.segment.flow);
     if (const Verdict verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
   }
-  AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
-                         socket->state == BPF_TCP_NEW_SYN_RECV};
+  const AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
+                               socket->state == BPF_TCP_NEW_SYN_RECV};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
-  if (reason == Reason::kServerFull && can_wait_for_data(checks.load, scratch)) {
-    context.count_packet(Reason::kServerFull);
-    return kDrop;
-  }
   if (reason == Reason::kOutsideWindow && is_shifted_flow(packet)) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;

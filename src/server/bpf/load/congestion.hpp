@@ -9,17 +9,17 @@
 
 namespace syntick::server {
 
-// How many eighths of a congested service's accept queue may be in use.
-inline constexpr uint32_t kCrowdedQueue = 2;    // for what most likely is a bot's
-inline constexpr uint32_t kHeldQueueLimit = 4;  // for a held completion
-inline constexpr uint32_t kDataReserve = 6;     // the rest is for completions with data
+// How many eighths of a congested service's accept queue may be in use. A client repeats a refused SYN, but
+// not a completion without data. So SYNs are refused first, and held completions crowd them out.
+inline constexpr uint32_t kFirstSynLimit = 2;
+inline constexpr uint32_t kRepeatedSynLimit = 6;
+inline constexpr uint32_t kBareCompletionLimit = 7;  // the rest is for completions with data
 
 // The times are in jiffies.
 struct alignas(64) Congestion {
   uint64_t end_time;
   uint64_t next_sample_time;
-  uint64_t handshake_count;    // of all CPUs, at the last sample
-  uint64_t greeting_end_time;  // until then, the service counts as one that speaks first
+  uint64_t handshake_count;  // of all CPUs, at the last sample
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Congestion, kMaxServices> congestions{};
 
@@ -31,24 +31,6 @@ struct RefusedSyns {
   uint32_t entries[1 << kIndexBitCount];
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, RefusedSyns, 1> refused_syns{};
-
-SYNTICK_BPF_FUNCTION int record_greeting() {
-  constexpr uint32_t kLifetimeMs = 60'000;
-  const Context context;
-  uint64_t& end_time = bpf::get_element(congestions, context.scratch->service_index).greeting_end_time;
-  const uint64_t time =
-      call_helper<BPF_FUNC_jiffies64, uint64_t>() + convert_to_jiffies(context, kLifetimeMs);
-  if (end_time < time) end_time = time;  // all CPUs share the cache line
-  return 0;
-}
-
-// For a segment that fits `socket`.
-SYNTICK_INLINE void detect_greeting(bpf_sock* socket) {
-  const tcp_sock* connection = get_full_socket(socket);
-  if (connection != nullptr && SYNTICK_READ_KERNEL(connection->bytes_received) == 0 &&
-      SYNTICK_READ_KERNEL(connection->bytes_sent) != 0)
-    record_greeting();
-}
 
 // For a packet that finds a long accept queue. Two of those in consecutive intervals start or extend the
 // congestion if many connections have opened between them, which neither a burst nor a stall does.
@@ -93,40 +75,26 @@ SYNTICK_BPF_FUNCTION int is_refused_syn_repeat() {
   return false;
 }
 
-enum class Load : uint8_t { kNormal, kCongested, kCongestedWithGreetings };
-
 // For a SYN or a completion that finds `listener`. Only a full queue starts a congestion.
-SYNTICK_INLINE Load detect_congestion(const Scratch& scratch, const tcp_sock* listener) {
+SYNTICK_INLINE bool detect_congestion(const Scratch& scratch, const tcp_sock* listener) {
   const Congestion* congestion = find_value(congestions, scratch.service_index);
-  if (congestion == nullptr) return Load::kNormal;
+  if (congestion == nullptr) return false;
   const uint64_t now = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   const bool is_congested = now < congestion->end_time;
   if (now >= congestion->next_sample_time &&
-      is_accept_queue_above(listener, is_congested ? kCrowdedQueue : kWholeQueue))
+      is_accept_queue_above(listener, is_congested ? kFirstSynLimit : kWholeQueue))
     sample_congestion();
-  if (!is_congested) return Load::kNormal;
-  return now < congestion->greeting_end_time ? Load::kCongestedWithGreetings : Load::kCongested;
+  return is_congested;
 }
 
-// Where clients wait for a greeting, only a repeated SYN tells them from bots.
-SYNTICK_INLINE uint32_t get_syn_queue_limit(Load load, const tcp_sock* listener) {
-  if (load == Load::kNormal) return kWholeQueue;
-  return load == Load::kCongested ||
-                 (is_accept_queue_above(listener, kCrowdedQueue) && is_refused_syn_repeat())
-             ? kDataReserve
-             : kCrowdedQueue;
+SYNTICK_INLINE uint32_t get_syn_queue_limit(bool is_congested, const tcp_sock* listener) {
+  if (!is_congested) return kWholeQueue;
+  return is_accept_queue_above(listener, kFirstSynLimit) && is_refused_syn_repeat() ? kRepeatedSynLimit
+                                                                                    : kFirstSynLimit;
 }
 
-// True for a completion that is dropped instead of held if it finds no room, as with Linux's own cookies. Its
-// client speaks first, and that data opens the connection.
-SYNTICK_INLINE bool can_wait_for_data(Load load, const Scratch& scratch) {
-  return load == Load::kCongested && scratch.segment.payload_size == 0 && scratch.stage == Stage::kArrived;
-}
-
-SYNTICK_INLINE uint32_t get_completion_queue_limit(Load load, const Scratch& scratch) {
-  if (load == Load::kNormal || scratch.segment.payload_size != 0) return kWholeQueue;
-  if (scratch.stage == Stage::kResubmit) return kHeldQueueLimit;
-  return can_wait_for_data(load, scratch) ? kCrowdedQueue : kDataReserve;
+SYNTICK_INLINE uint32_t get_completion_queue_limit(bool is_congested, const Scratch& scratch) {
+  return is_congested && scratch.segment.payload_size == 0 ? kBareCompletionLimit : kWholeQueue;
 }
 
 }  // namespace syntick::server

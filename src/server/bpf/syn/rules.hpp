@@ -46,12 +46,12 @@ SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Po
   }
   const tcp_sock* listener = get_full_socket(socket);
   if (policy < Policy::kIssueUnderFlood || listener == nullptr) return SynAction::kLeaveToListener;
-  const Load load = detect_congestion(scratch, listener);
-  if ((policy == Policy::kIssueUnderFlood && !detect_flood(scratch, listener) && load == Load::kNormal) ||
+  const bool is_congested = detect_congestion(scratch, listener);
+  if ((policy == Policy::kIssueUnderFlood && !detect_flood(scratch, listener) && !is_congested) ||
       !can_take_cookies(listener) || has_ipsec_policy(listener)) {
     return SynAction::kLeaveToListener;
   }
-  const uint32_t limit = get_syn_queue_limit(load, listener);
+  const uint32_t limit = get_syn_queue_limit(is_congested, listener);
   return are_accept_queues_full(listener, limit) ? SynAction::kRefuse : SynAction::kAnswer;
 }
 
