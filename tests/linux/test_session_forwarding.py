@@ -830,17 +830,20 @@ def test_a_claimed_handoff_is_not_opened_again_when_its_receiver_is_cut_off(pair
 def test_a_forwarded_ack_is_not_opened_again_when_its_owner_is_cut_off(pair):
     pair.start_daemons(syn_cookies="always")
     owner, sender = pair.servers
-    session = pair.connect(SERVICES[0], 20_000)
-    check_sessions([session])
-    abort_session(session)
-    pair.wait_for_entries(sender, owner, 1)
+    ports = range(20_000, 20_040)  # the sender arbitrates half of them, and those open once
+    sessions = [pair.connect(SERVICES[port % 2], port) for port in ports]
+    check_sessions(sessions)
+    for session in sessions:
+        abort_session(session)
+    pair.wait_for_entries(sender, owner, len(ports))
     pair.set_next_hops(sender)
     drop_peer_packets(pair, "tcp")
-    pair.connect(SERVICES[0], 20_000)
+    for port in ports:
+        pair.connect(SERVICES[port % 2], port)
     wait_until(lambda: sender.get_peer(owner)["state"] == "silent", "a silent peer")
     with contextlib.suppress(LabError):
         wait_until(lambda: sender.application.peers, "a second opening", 10)
-    assert pair.count_sockets() == 1
+    assert pair.count_sockets() == len(ports)
 
 
 @pytest.mark.parametrize("service", SERVICES)
