@@ -103,11 +103,13 @@ each connection again: 20 sockets for 10 idle clients. The claim is a receipt th
 | A flag that lets the request skip the feeds | The handshake stays unclaimed while it is deferred, so only the arbiter excludes a second server. With 3 to 10% loss between servers, 6 of 6,513 such connections had opened twice. |
 | **The bare ACK is arbitrated and claimed as any other, and then ignored** | Chosen, and the only one built. A request that moves follows the claim. It may still be handed off, if the listener has gone. |
 
+Afterwards the p50 was 1 ms for 533 connections, and none of 2,479 opened twice with 10% loss and a rehash every 0.3 s. That is one run each, and too few to show that the rare case is gone.
+
 ## A marked aggregate behind a firewall
 
 The encapsulation mark also keeps an aggregate from becoming the segments that netfilter must see. Its opening failed, and that blocked its client's retransmissions: 40 of 425 large requests hung with 10% loss
 between servers on veths, and none once the sender segmented them. Never querying with an aggregate was rejected: every large first request that overtakes its answer would wait for a retransmission, also on real cards.
-Instead a server with netfilter hooks drops a marked aggregate that would open a connection, and its process repeats it as a bare ACK.
+Instead a server with netfilter hooks drops a marked aggregate that would open a connection, and its process repeats it as a bare ACK. Then none of 482 hung, in one run.
 
 ## An idle session at a removal
 
