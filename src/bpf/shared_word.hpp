@@ -5,16 +5,24 @@
 
 namespace syntick {
 
+// Clang's BPF back end has no atomic load or store, and takes no memory order.
+template <class Value>
+SYNTICK_INLINE Value load_shared(const Value& value) {
+#ifdef __bpf__
+  return *static_cast<const volatile Value*>(&value);
+#else
+  return __atomic_load_n(&value, __ATOMIC_RELAXED);
+#endif
+}
+
 template <class Value>
 struct SharedWord {
   Value value;
 
-  // Clang's BPF back end has no atomic load or store, and takes no memory order.
+  SYNTICK_INLINE Value load() const { return load_shared(value); }
 #ifdef __bpf__
-  SYNTICK_INLINE Value load() const { return *static_cast<const volatile Value*>(&value); }
   SYNTICK_INLINE void store(Value desired) { *static_cast<volatile Value*>(&value) = desired; }
 #else
-  SYNTICK_INLINE Value load() const { return __atomic_load_n(&value, __ATOMIC_RELAXED); }
   SYNTICK_INLINE void store(Value desired) { __atomic_store_n(&value, desired, __ATOMIC_RELAXED); }
 #endif
   SYNTICK_INLINE void add(Value amount) { __sync_fetch_and_add(&value, amount); }

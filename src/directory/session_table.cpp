@@ -12,8 +12,6 @@ constexpr uint32_t kRankMask = (1U << (kTagShift - kRankShift)) - 1;
 constexpr int32_t kMinAgeS = -300;
 constexpr int32_t kMaxAgeS = kRankMask / 4 * 3;
 
-Entry load_entry(const Entry& slot) { return __atomic_load_n(&slot, __ATOMIC_RELAXED); }
-
 int32_t get_age_s(Entry entry, uint32_t now_s) {
   constexpr int32_t kStartS = 2 * kMinAgeS;  // the clock may step back
   return static_cast<int32_t>((now_s - (entry >> kRankShift) - kStartS) & kRankMask) + kStartS;
@@ -24,7 +22,7 @@ Entry replace_age(Entry entry, int32_t age_s, uint32_t now_s) {
   return (entry & ~(Entry{kRankMask} << kRankShift)) | Entry{rank & kRankMask} << kRankShift;
 }
 
-bool is_empty(const Entry& slot) { return get_owner(load_entry(slot)) == kNoOwner; }
+bool is_empty(const Entry& slot) { return get_owner(load_shared(slot)) == kNoOwner; }
 
 // One bit for each entry. A loop that stopped at the first would mispredict a branch for every claim.
 uint32_t match_entries(const Bucket& bucket, auto is_match) {
@@ -32,7 +30,7 @@ uint32_t match_entries(const Bucket& bucket, auto is_match) {
   constexpr uint32_t kCount = sizeof(Bucket) / sizeof(Entry);
 #pragma GCC unroll 8
   for (uint32_t index = 0; index < kCount; ++index)
-    mask |= uint32_t{is_match(load_entry(bucket.entries[index]))} << index;
+    mask |= uint32_t{is_match(load_shared(bucket.entries[index]))} << index;
   return mask;
 }
 
@@ -53,7 +51,7 @@ SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key,
     : buckets_(buckets), key_(key), read_unix_time_ms_(std::move(read_unix_time_ms)) {
   for (const Bucket& bucket : buckets_) {
     for (const Entry& slot : bucket.entries) {
-      if (!is_empty(slot)) count_entry(load_entry(slot), 1);
+      if (!is_empty(slot)) count_entry(load_shared(slot), 1);
     }
   }
 }
@@ -80,13 +78,13 @@ bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims) {
 
 Owner SessionTable::find_owner(const Flow& flow) const {
   const Entry* slot = find_slot(compute_fingerprint(key_, flow));
-  return slot == nullptr ? kNoOwner : get_owner(load_entry(*slot));
+  return slot == nullptr ? kNoOwner : get_owner(load_shared(*slot));
 }
 
 std::optional<StoredClaim> SessionTable::find_claim(const Flow& flow) const {
   const Entry* slot = find_slot(compute_fingerprint(key_, flow));
   if (slot == nullptr) return std::nullopt;
-  const Entry entry = load_entry(*slot);
+  const Entry entry = load_shared(*slot);
   const uint32_t now_s = read_time_s();
   return StoredClaim{get_owner(entry), (entry & kClosedFlag) != 0, now_s - get_age_s(entry, now_s)};
 }
@@ -105,7 +103,7 @@ void SessionTable::apply_requests() {
   if (owners.none()) return;
   for (Bucket& bucket : buckets_) {
     for (Entry& slot : bucket.entries) {
-      Entry entry = load_entry(slot);
+      Entry entry = load_shared(slot);
       const Owner owner = get_owner(entry);
       if (!owners[owner]) continue;
       // A restarted process has forgotten its closed sessions, but its BPF maps still know their replays.
@@ -133,7 +131,7 @@ void SessionTable::sweep_part(uint32_t part_count) {
     Bucket& bucket = buckets_[sweep_index_++ & get_mask()];
     for (uint32_t mask = match_entries(bucket, is_due); mask != 0; mask &= mask - 1) {
       Entry& slot = *get_first_match(bucket, mask);
-      const Entry entry = load_entry(slot);
+      const Entry entry = load_shared(slot);
       write_entry(slot, is_expired(entry, now_s) ? 0 : replace_age(entry, kMaxAgeS, now_s));
     }
   }
@@ -153,7 +151,7 @@ Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
   if (Entry* slot = get_first_match(buckets_[indexes[side]], masks[side])) return slot;
   for (const uint32_t index : indexes) {
     for (Entry& slot : buckets_[index].entries) {
-      const Entry entry = load_entry(slot);
+      const Entry entry = load_shared(slot);
       if (Entry* target = find_empty_slot(buckets_[get_other_bucket_index(index, entry)])) {
         write_entry(*target, entry);
         return &slot;
@@ -173,7 +171,7 @@ bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerp
     if (is_expired(entry, now_s)) return true;
     slot = allocate_slot(fingerprint);
     if (slot == nullptr) return false;
-  } else if (const Entry old_entry = load_entry(*slot); get_owner(old_entry) == owner) {
+  } else if (const Entry old_entry = load_shared(*slot); get_owner(old_entry) == owner) {
     entry |= old_entry & (claim.is_closed ? kContestedFlag : kContestedFlag | kMovedFlag);
   } else {
     const Owner old_owner = get_owner(old_entry);
@@ -200,7 +198,7 @@ bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fing
   uint32_t owner_count = 0;
   for (const uint32_t index : {first_index, get_other_bucket_index(first_index, fingerprint)}) {
     for (Entry& slot : buckets_[index].entries) {
-      const Entry entry = load_entry(slot);
+      const Entry entry = load_shared(slot);
       if ((entry ^ fingerprint) >> kTagShift != 0 || get_owner(entry) == kNoOwner) continue;
       ++owner_count;
       if (get_owner(entry) == owner) own_slot = &slot;
@@ -221,7 +219,7 @@ bool SessionTable::store_shared_claim(Owner owner, bool is_closed, uint64_t fing
 }
 
 void SessionTable::write_entry(Entry& slot, Entry entry) {
-  count_entry(load_entry(slot), -1);
+  count_entry(load_shared(slot), -1);
   count_entry(entry, 1);
   __atomic_store_n(&slot, entry, __ATOMIC_RELEASE);
 }
@@ -241,7 +239,7 @@ std::array<uint32_t, kOwnerCount> count_moved_sessions(std::span<const Bucket> b
   std::array<uint32_t, kOwnerCount> counts{};
   for (const Bucket& bucket : buckets) {
     for (const Entry& slot : bucket.entries) {
-      const Entry entry = load_entry(slot);
+      const Entry entry = load_shared(slot);
       if ((entry & (kMovedFlag | kClosedFlag)) == kMovedFlag) ++counts[get_owner(entry)];
     }
   }

@@ -1,6 +1,7 @@
 // The table that maps a session to the server that has it. Freestanding: also compiled to BPF.
 #pragma once
 
+#include "bpf/shared_word.hpp"
 #include "cookie/siphash.hpp"
 #include "packet/address.hpp"
 
@@ -68,7 +69,7 @@ SYNTICK_INLINE uint32_t get_other_bucket_index(uint32_t index, uint64_t word) {
 SYNTICK_INLINE Entry* find_entry(Bucket& bucket, uint64_t fingerprint) {
   SYNTICK_UNROLL
   for (Entry& slot : bucket.entries) {
-    const Entry entry = *static_cast<const volatile Entry*>(&slot);
+    const Entry entry = load_shared(slot);
     if ((entry ^ fingerprint) >> kTagShift == 0 && get_owner(entry) != kNoOwner) return &slot;
   }
   return nullptr;

@@ -39,7 +39,7 @@ def test_the_filters_in_the_path_share_the_whole_flood():
 
 
 @pytest.mark.root
-@pytest.mark.real_time
+@pytest.mark.exclusive
 @pytest.mark.slow
 def test_sessions_move_between_machines_behind_dpdk_filters_with_their_own_floods(tmp_path):
     # Loopback addresses that depend on the process id keep the fixed ports apart from other runs.
@@ -70,7 +70,7 @@ def test_sessions_move_between_machines_behind_dpdk_filters_with_their_own_flood
 
 
 @pytest.mark.root
-@pytest.mark.real_time
+@pytest.mark.exclusive
 @pytest.mark.slow
 def test_the_fleet_benchmark_keeps_every_session_through_a_rehash_and_a_rolling_drain(tmp_path):
     result = run_command(REPOSITORY_ROOT / "bench/directory/fleet", "--output", tmp_path, "--servers=8",
