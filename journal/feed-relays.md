@@ -62,12 +62,45 @@ A request's time at 200 is the same before and in the rehash; I suspect the rout
 | **600 servers,** 16 MiB tables | **Never started.** The 32 CPUs were full from about 300 daemons on, with 57% of the time in the kernel, and after 8 minutes all had attached but the load had not begun. The daemons logged 3.5 M stale feeds. Memory was 109 GiB at 584 servers, of 128. |
 | 150 servers on 5 busy CPUs, with polls | Stopped at the lab's 60 s limit for readiness; 147 were ready about then. That profile found the arbiters' cost. |
 | 4 M sessions in 300,000 forged ACKs/s | Invalid twice. The first, directly after the 600, never started. The second lost 20% of its CPU time to the hypervisor, and rehashed 1.9 s late. No session broke, but requests had a p99.9 of 692 ms around the rehash and 315 ms before it, so the 250 ms are **not shown** in a flood. |
-
-The start at 600 was not profiled. The suspects are the attempts at peers that have not started, one a second for each pair (90,000/s at 300 daemons), and polls at their full budget (200,000 messages/s).
-Each is at most a few percent of a core on a server's own machine. The next step is a profile at 300, and then to start the daemons with short lists and reload the whole one.
+| The same flood, a third time | Invalid: 15.5% stolen, and 94.3% of the attempts started on time. No session broke, but only 96.2% of the attempts succeeded, and requests around the rehash had a p99.9 of 5.4 s. I did not find which process was overloaded. |
 
 **An unmoved packet.** Eight hosts on one CPU, two of each kind, took turns at 300 exchanges of 64 bytes, 400 times. Stock Linux took 8,804 ns for an exchange. The median excess was 246 ns with 0.3.0, 261 ns without `peer` and 341 ns
 with it. So the goal of no extra cost is missed by 0.9%, which I attribute to the second program's call. The steering program could end the chain, but would then hide the packet from foreign programs and tc filters.
+
+## Why 600 do not start
+
+**Still unexplained.** 200 remains the largest fleet that has passed.
+
+A nearly idle daemon with 7 peers takes 1.5% of a Xeon core, so 600 would take 9 cores without a large fleet's feeds. From the threads' `schedstat`, in % of a core:
+
+| Fleet | Feeds | Main, with the lab's `/status` | Supervisor | Admission | Listings | Announcer | Others |
+|---|---|---|---|---|---|---|---|
+| 8 servers | 0.40 | 0.21 | 0.25 | 0.24 | 0.14 | 0.11 | 0.17 |
+| 40, and 560 peers that refuse; no backoff | 4.29 | 0.74 | 0.29 | 0.25 | 0.25 | 0.09 | 0.16 |
+| 210 started of 400; EPYC | 3.93 | 2.27 | 1.76 | 0.18 | 0.33 | 3.23 | 0.54 |
+| 382 of 400, saturated | 4.46 | 0.25 | 0.45 | 0.16 | 0.35 | 0.63 | 0.41 |
+
+Its heap is 11 to 13 MiB, and its fixed maps 33 MiB without the sharded ones: `rewritten_syns` 6.3, `upcalls` 4, `refused_syns` 4, `challenges` 3.3, `deferral_set` 2, and the others under 2 each.
+The lab's gateway and application add 16 MiB. A whole server takes about 180 MiB, so 600 fit, and I left the maps alone.
+
+**Backoff.** In the second row, most of the feed thread's time was in system calls, chiefly for refused connections. A server now adds 1 s to its retries for every 30 peers that refuse, and
+retries without that delay when the peer's address connects to its own feed. A filter gets no such connection, so it does not back off. A peer stays alive during its backoff, but does not count toward the
+majority, or a server that is cut off could expire the others. The price: with 570 daemons down, the death of one of their machines is noticed 19 s later. The attempts fall from 560 to about 30 a second (calculated); I did not repeat that row.
+
+A report also logs at most 16 feeds that become current, and 16 that stop being so.
+
+These runs had both changes. None reached its load:
+
+| Servers | Result |
+|---|---|
+| 600 | The CPUs were 80% busy from 200 daemons on. At 301 I started `perf record -a`, which never returned, and nothing was recorded afterwards. |
+| 600, with 104 GiB touched beforehand | 379 daemons after 469 s, with 74 GiB. The hypervisor stole up to 52% of the time. |
+| 400, on the same guest | 399 daemons after 290 s, with 73 GiB and up to 23% stolen. Not ready within 300 s. From 208 daemons on, 48 to 63% of the time was in the kernel. |
+
+I had guessed that the guest's first touch of its memory was the kernel's time, because it rose just where an earlier run's memory ended. Touching it beforehand changed nothing.
+Refused attempts were not the cause either: the machine stayed full with 399 of 400 started. Then the daemons took 6.5% each, or 26 cores, and the feeds were 70% of that, against 2.0% each in the steady fleet of 200.
+Two suspects remain. Lagging feeds are polled at the full budget, which may sustain the overload. And the announcer, the supervisor and the main thread cost 7 to 30 times their idle share while other
+daemons load their programs, which suggests a lock of the shared kernel. The next step is to count polls and changes of relay at 300, and to profile a few CPUs only.
 
 ## Open
 
