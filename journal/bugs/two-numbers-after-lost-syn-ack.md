@@ -5,7 +5,7 @@
 - **Cause:** the client repeats its SYN after 1 s, and Linux its SYN-ACK. The two cross between the NAT and the client. The client adopts the server's number, and the NAT
   the filter's, because that one directly follows the SYN. Earlier entries had looked only for ways to make the numbers equal. But in this case the second number is harmless
   unless the first is repeated.
-- **Fix:** the egress program drops the first SYN-ACK of the timer if the nodes may disagree: the handshake has no cookie, or the keyring has two keys. Then exactly one node
+- **Fix:** the egress program drops the first SYN-ACK of the timer if the handshake has no cookie (F1). Then exactly one node
   answers each SYN, and the NAT and the client adopt the same answer. A request for a Fast Open cookie now gets the cookie's number, because Linux's option can stay behind the rewritten ones.
 - **Cost:** such a client that loses its last ACK gets a greeting after 3 s instead of 1 s. One that speaks first notices nothing.
 - **Tests:** `test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight`, `test_request_for_fast_open_gets_the_filters_number`.
@@ -35,6 +35,13 @@ because that client repeats no SYN. That covers a deferred accept and a full acc
 The skip cannot be confined to a flood, or to a server that has recently seen a filter's cookie. An insertion is unannounced, and the first cookie reaches the server one round trip after
 the client's repeated SYN, whereas the timer runs together with that SYN. The clients that the skip saves are exactly those before that evidence. So the 3 s stay.
 
+## The skip during a rotation was taken back
+
+At first the program also skipped the repeat whenever the keyring had two keys, which narrowed F2 in the same way. The audit then failed: without a flood, a client lost its last ACK
+when a filter's link was cut in a rotation, and got its greeting after 3.16 s. Stock Linux takes 1.1 s, and the deadline is 3 s. That needs one loss in any rotation, with default settings.
+F2 needs a node that has missed an activation, a change of the route, a NAT and a lost SYN-ACK, all within a second. So F2 is as wide as before, and only listeners that keep Linux's number pay the 3 s.
+Test: `test_rotation_skips_no_repeat_for_a_lost_last_ack`.
+
 ## A slow delivery made nodes late
 
 `activate` names the slot that ends at least 2 s later. A publish command that takes 30 s for a large fleet thus left some nodes a whole slot behind in 40% of the rotations (calculated).
@@ -43,7 +50,7 @@ slot by its own clock, also in 0.3.0. Test: `Rotation.NodesAgreeOnTheKeyDuringAS
 
 ## What stays open
 
-The last two rows, for both causes. These were argued, not built:
+The table's last two rows for F1, and F2. These were argued, not built:
 
 | Option | Why not |
 |---|---|

@@ -33,7 +33,6 @@ struct RewrittenHandshake {
   uint8_t min_header_size;
   uint8_t max_header_size;
   RewriteState state;
-  bool is_in_rotation;          // so another node may issue with the other key
   bool has_invalid_completion;  // conntrack has met it, so it has bypassed the steering program
 
   // The numbers of the completion.

@@ -279,9 +279,9 @@ def start_disagreeing_nodes(testbed, cause, behavior, options=()):
     testbed.start_filter(filter_keyring_path)
 
 
-@pytest.mark.parametrize("cause", [pytest.param("saved_syn", marks=pytest.mark.guest), "missed_activation"])
+@pytest.mark.guest
 @pytest.mark.parametrize("mode", ["auto"])
-def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_testbed, cause):
+def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_testbed):
     """If the server's timer repeated its number, the client could adopt that, and its NAT the filter's."""
     def record_segment(segment):
         port = segment.client_port
@@ -295,7 +295,7 @@ def test_insertion_after_a_lost_syn_ack_leaves_one_number_in_flight(relayed_test
         return 0 if has_timer_run else DROP
 
     testbed, sequences, has_timer_run = relayed_testbed, {}, False
-    start_disagreeing_nodes(testbed, cause, "echo")
+    start_disagreeing_nodes(testbed, "saved_syn", "echo")
     second_repeat_s = time.monotonic() + 2.9  # the timer runs no earlier than 1 s and 3 s after a SYN
     testbed.relay.rule = record_segment
     clients = {testbed.create_client(service, timeout_s=0): service for service in SERVICES * 2}
@@ -328,6 +328,24 @@ def test_client_that_loses_its_last_ack_is_greeted_although_nodes_may_disagree(
     for client in [testbed.connect(service) for service in SERVICES]:
         assert receive_exactly(client, len(GREETING)) == GREETING
     assert len(rule.dropped_ports) == len(SERVICES)
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_rotation_skips_no_repeat_for_a_lost_last_ack(relayed_testbed):
+    def count_syn_ack(segment):
+        syn_ack_counts[segment.client_port] += segment.is_syn and not segment.is_to_server
+        return drop_ack(segment)
+
+    testbed, syn_ack_counts = relayed_testbed, collections.Counter()
+    drop_ack = drop_first_match(lambda segment: segment.is_to_server and segment.is_bare_ack)
+    start_disagreeing_nodes(testbed, "missed_activation", "greeting")
+    testbed.relay.rule = count_syn_ack
+    initial_count = get_network_statistics(testbed.server)["TcpExtTCPSynRetrans"]
+    for client in [testbed.connect(service) for service in SERVICES]:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+    repeat_count = get_network_statistics(testbed.server)["TcpExtTCPSynRetrans"] - initial_count
+    assert repeat_count >= len(SERVICES)
+    wait_until(lambda: sum(syn_ack_counts.values()) >= len(SERVICES) + repeat_count, "every repeated SYN-ACK")
 
 
 @pytest.mark.parametrize("cause", ["saved_syn", "missed_activation"])

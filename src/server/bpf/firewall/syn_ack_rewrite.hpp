@@ -111,17 +111,16 @@ SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flo
 
 // For the first SYN-ACK that the timer of `request` repeats. True if no other follows, or if the client's ACK
 // has arrived: that client repeats no SYN, and waits for the end of TCP_DEFER_ACCEPT or of a full queue.
-SYNTICK_INLINE bool is_first_repeat_required(const request_sock* request, const RewrittenHandshake* entry) {
+SYNTICK_INLINE bool is_first_repeat_required(const request_sock* request) {
   const tcp_sock* listener =
       SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(get_listener_address(request)));
   return get_syn_ack_retry_limit(listener) < 2 ||
-         SYNTICK_READ_BIT_FIELD(reinterpret_cast<const inet_request_sock*>(request), acked) != 0 ||
-         (entry != nullptr && (entry->state != RewriteState::kSent || entry->rtt_ms != 0));
+         SYNTICK_READ_BIT_FIELD(reinterpret_cast<const inet_request_sock*>(request), acked) != 0;
 }
 
-// For a SYN-ACK of a half-open socket. True for the first one that its timer repeats, if a filter would
-// answer the client's SYN with another number. The client repeats that at the same time, so the client and
-// its NAT would each adopt a different one (journal/bugs/two-numbers-after-lost-syn-ack.md).
+// For a SYN-ACK of a half-open socket. True for the first one that its timer repeats, if it has Linux's
+// number. The client repeats its SYN at the same time, and a filter answers that with a cookie, so the client
+// and its NAT would each adopt a different one (journal/bugs/two-numbers-after-lost-syn-ack.md).
 SYNTICK_BPF_FUNCTION int may_cross_repeated_syn(__sk_buff* packet, const bpf::Words<Flow>* flow) {
   constexpr uint32_t kMaxAnswerJiffies = 2;
   bpf_sock* socket = packet->sk;
@@ -133,11 +132,10 @@ SYNTICK_BPF_FUNCTION int may_cross_repeated_syn(__sk_buff* packet, const bpf::Wo
   const auto* tcp_request = reinterpret_cast<const tcp_request_sock*>(request);
   const uint32_t syn_jiffies =
       SYNTICK_READ_KERNEL(tcp_request->last_oow_ack_time);  // of the last repeated SYN
-  const RewrittenHandshake* entry = find_value(rewritten_syns, client_flow);
-  if ((entry != nullptr && !entry->is_in_rotation) || SYNTICK_READ_KERNEL(tcp_request->tfo_listener) ||
+  if (find_value(rewritten_syns, client_flow) != nullptr || SYNTICK_READ_KERNEL(tcp_request->tfo_listener) ||
       SYNTICK_READ_BIT_FIELD(request, num_timeout) != 0 ||
       call_helper<BPF_FUNC_jiffies64, uint32_t>() - syn_jiffies <= kMaxAnswerJiffies ||
-      is_first_repeat_required(request, entry)) {
+      is_first_repeat_required(request)) {
     return false;
   }
   const Context context;

@@ -202,8 +202,6 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
       .has_ecn = (entry.header[13] & kEce) != 0,
       .profile_index = 0,
       .live_key_index = kMaxLiveKeys};
-  const SlotKey* keys = scratch.epoch.keys.keys;
-  entry.is_in_rotation = keys[0].base_key_index != keys[1].base_key_index;
   entry.syn_window = syn.window;
   entry.time_ms = scratch.now_ms;
   // Without timestamps, SACK is the cookie's last option, and the host may decline it.
