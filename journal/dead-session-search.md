@@ -57,6 +57,10 @@ The burst that lets 8,000 forgotten sessions queue at once also gave the first 7
 A smaller burst for bare ACKs would have left greeting clients with an unknown cookie without a reset. So they keep their searches, but in a queue of their own that gets 2.5% of a core, which is about
 what their steady budget costs. The first 200 are still searched at once.
 
+That was still too much for the mixed flood: the 0.2% of it that has a player's tuple kept every server's queue full, and the servers' CPU rose by 2.9 cores against a limit of 2.
+A genuine ACK gains nothing from those searches, because it waits behind 8,000 others. So beyond 1,024 queued bare ACKs they get a tenth of that time. The cost: after the loss of more idle
+sessions than that, their bare ACKs get about 9 resets a second instead of 90. Their data is searched as before.
+
 ## The budgets and exceptions in 0.4.0
 
 The process therefore searches: it tries every sequence offset in the window that the SYN-ACK announced, under every live key, and
