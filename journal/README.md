@@ -116,6 +116,7 @@ release 0.3.0 were later deleted with their mechanism.
 - [The real product at the customer's size](customer-size.md)
 - [The main job on one DPDK filter, and where its time goes](one-filter.md)
 - [Mixed floods, bots and peers in the lab, and the generator's floor](mixed-flood-lab.md)
+- [The main job at 100 M and under a mixed flood: where the time goes, and every run](hundred-million.md)
 - [Separate machines](separate-machines.md)
 - [Speed of the whole lab](whole-system-speed.md)
 - [Why the namespace lab failed at full size](faults-at-peak.md)

@@ -14,6 +14,9 @@ The [main job](one-filter.md) at 100 M SYN/s gives each of twelve workers 8.3 M/
 |---|---|---|---|---|---|
 | 87755aca | 9.2 | 104 | 0.59 | 3.1 | 0.89 |
 | 88deaa70 | 11.4 | 127 | 0.62 | 5.7 | 0.91 |
+| 0470e0a7 | 12.3 | 119 | 0.69 | 4.8 | 1.02 |
+
+In the last, `scaling_efficiency` was 0.80, below its goal of 0.85; the others had 0.94 and 0.92.
 
 ## Method
 

@@ -5,7 +5,7 @@
 The 15 M SYN/s of [customer-size.md](customer-size.md) took 18 filters and 96 machines. The target is one filter on 12 cores, with 60 M SYN/s
 required and 100 M as the goal, beside 60 Linux servers, 30,000 connections/s and 1 M sessions, all on one machine of 32 vCPUs.
 
-**60 M passed the last three runs, in a row, on an idle Xeon that lost under 2% to its hypervisor. 100 M is missed:** its one run there answered 99.82% of the players and 95.6% of the flood.
+[Later runs](hundred-million.md) have a faster filter. Here, **60 M passed the last three runs, in a row, on an idle Xeon that lost under 2% to its hypervisor. 100 M is missed:** its one run there answered 99.82% of the players and 95.6% of the flood.
 No run before those passed at 60 M. The best answered 99.995% of the players in time and 99.7% of the flood, but had a p99 of 40 ms against 20.
 One run passed at 50 M. At 40 M with the final lab, three of six passed with the default ring: two failed on p99 alone, and one had too few workers.
 Every rate here is one frame per SYN over memif, with emulated RSS and flow rules. No card was measured.
