@@ -58,8 +58,9 @@ A smaller burst for bare ACKs would have left greeting clients with an unknown c
 what their steady budget costs. The first 200 are still searched at once.
 
 That was still too much for the mixed flood: the 0.2% of it that has a player's tuple kept every server's queue full, and the servers' CPU rose by 2.9 cores against a limit of 2.
-A genuine ACK gains nothing from those searches, because it waits behind 8,000 others. So beyond 1,024 queued bare ACKs they get a tenth of that time. The cost: after the loss of more idle
-sessions than that, their bare ACKs get about 9 resets a second instead of 90. Their data is searched as before.
+A genuine ACK gains nothing from those searches, because it waits behind 8,000 others. So 0470e0a7 gave them a tenth of that time beyond 1,024 queued bare ACKs, which saved about 0.6 cores.
+**It was reverted.** The queue expires nothing, so the backlog of one short flood then lasted about 14 minutes instead of 100 s (calculated). 120 s after a flood, 0 of 5 lost sessions got a reset for
+a single keepalive, against 5 of 5 without the change. A lower rate needs an expiry of old entries, which was not tried.
 
 ## The budgets and exceptions in 0.4.0
 

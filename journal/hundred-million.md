@@ -79,6 +79,6 @@ No session broke, and every run failed.
 | 0470e0a7 | 70 | 11; 5 | 2.0 | **99.56** | **95.2** | **1,013; 67** | +1.73 |
 | 0470e0a7 | 42 | 9; 5 | 0.1 | 100 | 99.9995 | 12; 9 | **+2.11** |
 
-The rise is mostly the daemons' user time: in the first run they made 164,000 [searches](dead-session-search.md), for forged ACKs that the filter had passed or that came before its insertion. 0470e0a7 gives a flood's searches a tenth of the time.
-That was expected to save 1.2 cores, and saved 0.6 in the next run, which had more stolen time. Nearly all that the filter passes is in the directory, probably because a fifth of the flood has players' addresses. The next step
+The rise is mostly the daemons' user time: in the first run they made 164,000 [searches](dead-session-search.md), for forged ACKs that the filter had passed or that came before its insertion. 0470e0a7 gave a flood's searches a tenth of the time.
+That was expected to save 1.2 cores, and saved 0.6 in the next run, which had more stolen time. **It was reverted for a regression, so only the first row has today's budget.** Nearly all that the filter passes is in the directory, probably because a fifth of the flood has players' addresses. The next step
 is to profile the daemons, and to count how much of that belongs to closed sessions, which pass for 180 s.

@@ -6,9 +6,6 @@ namespace {
 constexpr size_t kMaxSearchQueueLength = 8192;
 constexpr RateLimit kSearchTimeLimit{150'000, 100'000};  // in microseconds
 constexpr RateLimit kBareAckTimeLimit{25'000, 100'000};
-// Behind this many, a genuine bare ACK waits over 10 s at any rate, so a flood's searches count ten times.
-constexpr size_t kBareAckFloodLength = 1024;
-constexpr uint32_t kBareAckFloodWeight = 10;
 // A stream head can be reset without a search, so it does not wait behind a longer backlog than this.
 constexpr int64_t kMaxStreamHeadDelayMs = 200;
 
@@ -43,9 +40,8 @@ std::optional<Deferral> SearchQueue::pop_segment(int64_t now_ms) {
 void SearchQueue::charge_time(const Deferral& deferral, int64_t now_ms, int64_t duration_ns) {
   const auto duration_us = static_cast<uint32_t>(duration_ns / 1000);
   time_bucket_.take_tokens(kSearchTimeLimit, now_ms, duration_us);
-  if (!is_bare_ack(deferral.segment)) return;
-  const uint32_t weight = bare_acks_.size() < kBareAckFloodLength ? 1 : kBareAckFloodWeight;
-  bare_ack_time_bucket_.take_tokens(kBareAckTimeLimit, now_ms, weight * duration_us);
+  if (is_bare_ack(deferral.segment))
+    bare_ack_time_bucket_.take_tokens(kBareAckTimeLimit, now_ms, duration_us);
 }
 
 }  // namespace syntick::server
