@@ -82,3 +82,18 @@ No session broke, and every run failed.
 The rise is mostly the daemons' user time: in the first run they made 164,000 [searches](dead-session-search.md), for forged ACKs that the filter had passed or that came before its insertion. 0470e0a7 gave a flood's searches a tenth of the time.
 That was expected to save 1.2 cores, and saved 0.6 in the next run, which had more stolen time. **It was reverted for a regression, so only the first row has today's budget.** Nearly all that the filter passes is in the directory, probably because a fifth of the flood has players' addresses. The next step
 is to profile the daemons, and to count how much of that belongs to closed sessions, which pass for 180 s.
+
+## The demos
+
+At 0470e0a7, on an idle EPYC of 32 vCPUs:
+
+| Command | Result |
+|---|---|
+| `make demo`, twice | Passed: 99.9996% and 99.9994% at 10 M SYN/s. |
+| `make demo-dpdk`, twice | Passed: 100% at 42 and at 36 M SYN/s, with a p99 of 15 and 14 ms. |
+| `make demo-linux` | **Failed,** and was stopped after 620 s, with 10 to 19% of stolen time. The rolling restart answered 99.869%. |
+| Its stage `maintenance` | **Failed** in a valid run: the rolling restart answered 99.862%, with 1,409 response timeouts and a p99.9 of 6.7 s (G16). The rotation answered 100%. |
+| Its stages `full-rate`, `pulses` and `overload` | Stopped after 147 s. The three loads that ended were invalid, and answered 66, 47 and 33%. The clients ran out of descriptors. Undiagnosed. |
+
+One suspect for G16 is from an audit on an overloaded machine. With `peer`, a request whose ACK a server has not seen [waits for the feeds](handshake-arbiter.md), and its data then needs one more
+retransmission. After a daemon's outage of 1.4 s, that made five clients wait 3.6 s.
